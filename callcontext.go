@@ -26,7 +26,13 @@ type callContext struct {
 
 type callKey struct{}
 
-var errPartlySent = errors.New("another part of the call may have been sent")
+var (
+	errPartlySent = errors.New("another part of the call may have been sent")
+	errUncounted  = errors.New("its request lacked Do's context, so another may have been sent unseen")
+)
+
+// counted reports whether a call hears of the requests that are made with a context.
+func counted(ctx context.Context) bool { return ctx.Value(callKey{}) != nil }
 
 // noteSend comes before a request's first byte.
 func noteSend(ctx context.Context) {
@@ -101,8 +107,14 @@ func (c *callContext) doubts(mark *classified) error {
 	if why := guard.intervention(); why != nil {
 		return why
 	}
-	if mark != nil && mark.partial && c.sends.Load() > mark.sends {
+	switch {
+	case mark == nil || !mark.partial:
+		return nil
+	case mark.uncounted:
+		return errUncounted
+	case c.sends.Load() > mark.sends:
 		return errPartlySent
+	default:
+		return nil
 	}
-	return nil
 }

@@ -103,6 +103,8 @@ type classified struct {
 	// A partial one speaks only for one request or look at the lease, which counts for so many of its call's sends.
 	partial bool
 	sends   int32
+	// uncounted means that its request lacked the call's context, as others then may have.
+	uncounted bool
 }
 
 func (c *classified) Error() string { return fmt.Sprint(c.cause) }

@@ -33,6 +33,9 @@ type Reply struct {
 	Header http.Header
 	// Body is nil if it had over 64 KiB.
 	Body []byte
+
+	// uncounted is as in classified.
+	uncounted bool
 }
 
 var errExposedPassword = errors.New("the URL's password would go unencrypted, beyond loopback; use https://, or set the Authorization header yourself")
@@ -43,7 +46,7 @@ var errExposedPassword = errors.New("the URL's password would go unencrypted, be
 // If the performer has a System, it sends only to an address that states that, and an answer that lacks it is an error.
 //
 // Return its error as it is. If nothing was sent, or the answer was 307 or 308, that has the action tried again, unless Do
-// has made another request or passed a [CheckLease]. Any other status is for the caller to judge, as [Reply.Outcome] does.
+// has made another request or passed a [CheckLease], or ctx is not Do's. Any other status is for the caller to judge, as [Reply.Outcome] does.
 func Post[A any](ctx context.Context, call Call[A], address string, options *PostOptions) (Reply, error) {
 	options = cmp.Or(options, new(PostOptions))
 	request := sender.Request{
@@ -53,14 +56,14 @@ func Post[A any](ctx context.Context, call Call[A], address string, options *Pos
 	if request.Body == nil {
 		var err error
 		if request.Body, err = json.Marshal(call.Payload); err != nil {
-			return Reply{}, unsent(err, 0)
+			return Reply{}, unsent(ctx, err, 0)
 		}
 	}
 	if to, err := url.Parse(address); err == nil && sender.ExposesPassword(to) {
-		return Reply{}, unsent(errExposedPassword, 0)
+		return Reply{}, unsent(ctx, errExposedPassword, 0)
 	}
 	var sends int32
-	counted := kind.WithLease(ctx, func(context.Context) error {
+	leased := kind.WithLease(ctx, func(context.Context) error {
 		err := CheckLease(ctx)
 		if err == nil {
 			sends++
@@ -68,19 +71,19 @@ func Post[A any](ctx context.Context, call Call[A], address string, options *Pos
 		return err
 	})
 	endpoint := sender.New(address, sender.Options{Timeout: options.Timeout, Header: options.Header, TLS: options.TLS, System: call.System})
-	answer, sent, err := endpoint.Post(counted, &request)
+	answer, sent, err := endpoint.Post(leased, &request)
 	switch {
 	case err != nil && !sent:
-		return Reply{}, unsent(err, sends)
+		return Reply{}, unsent(ctx, err, sends)
 	case err != nil:
 		return Reply{}, err
 	case answer.Elsewhere(), endpoint.Stranger(answer) != nil && answer.Ending() == kind.NotSent:
-		return Reply{}, refusalOf(answer)
+		return Reply{}, refusalOf(answer, !counted(ctx))
 	}
 	if err := endpoint.Stranger(answer); err != nil {
 		return Reply{}, err
 	}
-	return Reply{Status: answer.Status, Header: answer.Header, Body: answer.Body}, nil
+	return Reply{Status: answer.Status, Header: answer.Header, Body: answer.Body, uncounted: !counted(ctx)}, nil
 }
 
 // Outcome is what Do returns if the service keeps to the statuses of a target of the kind "log": 2xx is done, 202 is [Accepted],
@@ -93,17 +96,17 @@ func (r Reply) Outcome() (answer []byte, _ error) {
 	case reply.Ending() == kind.Done:
 		return r.Body, nil
 	}
-	return r.Body, refusalOf(reply)
+	return r.Body, refusalOf(reply, r.uncounted)
 }
 
 // unsent marks the error of a request that sent nothing, though it may have counted among its call's sends.
-func unsent(err error, sends int32) error {
-	return &classified{ending: kind.NotSent, cause: err, partial: true, sends: sends}
+func unsent(ctx context.Context, err error, sends int32) error {
+	return &classified{ending: kind.NotSent, cause: err, partial: true, sends: sends, uncounted: !counted(ctx)}
 }
 
-func refusalOf(reply sender.Reply) error {
+func refusalOf(reply sender.Reply, uncounted bool) error {
 	ending := reply.Ending()
-	refusal := &classified{ending: ending, cause: errors.New(reply.String()), refused: reply.MayBlamePayload(), partial: ending != kind.Unknown, sends: 1}
+	refusal := &classified{ending: ending, cause: errors.New(reply.String()), refused: reply.MayBlamePayload(), partial: ending != kind.Unknown, sends: 1, uncounted: uncounted}
 	if ending == kind.NotSent || reply.Status == http.StatusServiceUnavailable {
 		refusal.wait = reply.RetryAfter()
 	}

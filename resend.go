@@ -28,23 +28,31 @@ type resendGuard struct {
 	// marks are the headers sent so far by which a request can be known again.
 	marks []headerField
 	// These say what the call's requests have met.
-	answered, secure, referred bool
+	answered, keyed, secure, referred bool
 	// While unsure, a try may be a repeat that nothing but its marks shows.
 	unsure bool
-	// barred is why a try was stopped. Once it is closing, no other may be written.
+	// barred is why a failure proves nothing. Once it is closing, no other try may be written.
 	barred  error
 	closing bool
+	// unmet counts the tries that may be repeats or redirects, and have yet to get a connection that shows it.
+	unmet int
 }
 
 // requester is one goroutine's trace. Others use it too if they share a context that httptrace.WithClientTrace has made.
 type requester struct {
 	*resendGuard
 	hooks httptrace.ClientTrace
-	// sought has the address that each goroutine last wanted a connection to.
-	sought map[goroutineID]string
+	// sought has each goroutine's wish for a connection, until that is met.
+	sought map[goroutineID]wish
 	// open has the tries that may be unanswered. If they are of several goroutines, answers counts those that are not.
 	open    []try
 	answers int
+}
+
+type wish struct {
+	address string
+	// suspect means that it is among the unmet.
+	suspect bool
 }
 
 // try is one request on one connection.
@@ -56,10 +64,33 @@ type try struct {
 	unwritten bool
 }
 
+// repeatedBy also compares the connections of HTTP/2, which may name no address, or a proxy's for one try and the service's for another.
+func (t try) repeatedBy(next try) bool {
+	switch {
+	case t.by != next.by:
+		return false
+	case t.address == next.address && t.address != "":
+		return true
+	case !isHTTP2(t.conn):
+		return false
+	}
+	name := serverName(t.conn)
+	return name != "" && name == serverName(next.conn) || t.conn.RemoteAddr().String() == next.conn.RemoteAddr().String()
+}
+
+func serverName(conn net.Conn) string {
+	if secure, is := conn.(*tls.Conn); is {
+		return secure.ConnectionState().ServerName
+	}
+	return ""
+}
+
 type headerField struct{ name, value string }
 
 var (
 	errResend   = errors.New("its request got no answer, and was not sent again")
+	errResent   = errors.New("its request got no answer, and was sent again")
+	errUnmet    = errors.New("a request was sent, and what could not connect may be its repeat or its redirect")
 	errRedirect = errors.New("its request was redirected, and was not sent again")
 )
 
@@ -95,7 +126,7 @@ func (g *resendGuard) trace() *httptrace.ClientTrace {
 	defer g.mu.Unlock()
 	r := g.requesters[id]
 	if r == nil {
-		r = &requester{resendGuard: g, sought: map[goroutineID]string{}}
+		r = &requester{resendGuard: g, sought: map[goroutineID]wish{}}
 		r.hooks = httptrace.ClientTrace{
 			GetConn: r.seeks, GotConn: r.connected, WroteHeaderField: g.writes, WroteHeaders: r.wroteHeaders,
 			GotFirstResponseByte: r.gotAnswer, Got1xxResponse: g.gotInterim,
@@ -108,11 +139,18 @@ func (g *resendGuard) trace() *httptrace.ClientTrace {
 	return &r.hooks
 }
 
+// seeks notes a repeat or a redirect before it has a connection, since one that gets none ends in an error which says that nothing was sent.
 func (r *requester) seeks(address string) {
 	id := currentGoroutine()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.sought[id] = address
+	redirected := r.keyed && r.answered // Perhaps: no hook has a status.
+	suspect := redirected || slices.ContainsFunc(r.open, func(t try) bool {
+		return t.by == id && !t.unwritten && (t.address == address || t.address == "" || isHTTP2(t.conn))
+	})
+	if r.sought[id] = (wish{address, suspect}); suspect {
+		r.unmet++
+	}
 }
 
 // connected bars a try if the last that its goroutine sent to the same address has had no answer.
@@ -122,17 +160,25 @@ func (r *requester) connected(info httptrace.GotConnInfo) {
 	shared := isHTTP2(info.Conn)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	next := try{by: id, address: r.sought[id], conn: info.Conn, unwritten: shared}
+	next := try{by: id, address: r.sought[id].address, conn: info.Conn, unwritten: shared}
+	if r.sought[id].suspect {
+		r.unmet--
+	}
+	delete(r.sought, id)
 	if last := len(r.open) - 1; r.isAlone(id) && last >= 0 && r.open[last].unwritten {
 		r.open = r.open[:last]
 		r.call.sends.Add(-1)
 	}
-	again := slices.ContainsFunc(r.open, func(t try) bool { return t.by == id && t.address == next.address })
+	again := slices.ContainsFunc(r.open, func(t try) bool { return t.repeatedBy(next) })
 	r.open = append(r.open, next)
 	r.call.sends.Add(1)
 	// A redirect from HTTPS to HTTP has no Referer.
 	r.unsure, r.secure = r.unsure || r.answered && r.secure && !isSecure, r.secure || isSecure
-	if !again || !r.call.once {
+	if !again {
+		return
+	}
+	if !r.call.once {
+		r.barred = errResent
 		return
 	}
 	if r.barred = cmp.Or(r.barred, errResend); shared {
@@ -181,13 +227,14 @@ func (g *resendGuard) gotInterim(int, textproto.MIMEHeader) error {
 
 // writes bars a try by its headers, which are still in a buffer. By then only closing its connection can.
 func (g *resendGuard) writes(name string, values []string) {
-	if !g.call.once {
-		return
-	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	field := headerField{strings.ToLower(name), strings.Join(values, ",")}
+	if g.keyed = g.keyed || strings.HasSuffix(field.name, "idempotency-key"); !g.call.once {
+		return
+	}
 	var why error
-	switch field := (headerField{strings.ToLower(name), strings.Join(values, ",")}); field.name {
+	switch field.name {
 	case "referer":
 		if !g.answered || g.referred {
 			g.referred, g.unsure = true, true // The performer sets its own, which a redirect keeps.
@@ -219,5 +266,8 @@ func (g *resendGuard) intervention() error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.barred == nil && g.unmet > 0 {
+		return errUnmet
+	}
 	return g.barred
 }

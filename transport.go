@@ -13,7 +13,8 @@ import (
 
 // Transport is for a performer that [Post] does not suit, as when a library wants an [http.Client], or a service speaks only HTTP/2.
 // A request with Do's ctx then has the lease checked once it has a connection, and follows no redirect. Its error has the action tried
-// again in the same cases as Post's. Set the Idempotency-Key and the timeouts yourself: base's ResponseHeaderTimeout leaves
+// again in the same cases as Post's. One with another context is not resent either, but its error leaves a doubt.
+// Set the Idempotency-Key and the timeouts yourself: base's ResponseHeaderTimeout leaves
 // out the time to connect, and the client's Timeout bounds it all. A nil base is [http.DefaultTransport].
 func Transport(base *http.Transport) http.RoundTripper {
 	if base == nil {
@@ -35,6 +36,8 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		GotConn: func(info httptrace.GotConnInfo) {
 			if tries++; tries == 1 {
 				denied = kind.CheckLease(ctx)
+			} else if !counted(ctx) {
+				denied = errResend // No call's guard sees it.
 			}
 			if denied != nil {
 				if cancel(); !isHTTP2(info.Conn) {
@@ -45,15 +48,18 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	})
 	response, err := t.base.RoundTrip(request.WithContext(traced))
 	if err != nil {
-		if cancel(); denied != nil || seeks && tries == 0 {
-			err = unsent(cmp.Or(denied, err), tries)
+		switch cancel(); {
+		case tries > 1 && !counted(ctx):
+			err = errResend
+		case denied != nil, seeks && tries == 0:
+			err = unsent(ctx, cmp.Or(denied, err), tries)
 		}
 		return nil, err
 	}
 	body := endingBody{response.Body, cancel}
 	if reply := (sender.Reply{Status: response.StatusCode, Header: response.Header}); reply.Elsewhere() || reply.Status/100 == 3 && reply.Header.Get("Location") != "" {
 		_ = body.Close()
-		return nil, refusalOf(reply)
+		return nil, refusalOf(reply, !counted(ctx))
 	}
 	response.Body = body
 	return response, nil
