@@ -211,6 +211,21 @@ func TestALeaseCheckPastTheLatestStartFailsAtOnce(t *testing.T) {
 	})
 }
 
+func TestACancelThatReachesATractorStopsACallThatIsConnecting(t *testing.T) {
+	inYard(t, 5, func(t *testing.T, y *yard) {
+		kinds := y.kinds()
+		kinds[0].Performers["crane"] = dawdler{y.crane}
+		tr := y.park("t1").startWith(kinds...).awaitHolding()
+		id := tr.call("job", &tesselv1.Call{Target: "crane", Data: []byte("job")}).Commitments[0]
+		time.Sleep(time.Second)
+		require.NotNil(t, tr.commitment(id).Release)
+		_, err := y.client.API().CancelCommitment(y.ctx, &tesselv1.CancelCommitmentRequest{Subject: tr.subject, Id: id, By: "ann", Reason: "the wrong box"})
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.Basis_UNSTARTED, tr.awaitState(id, cancelled).Settlement.Basis)
+		require.Zero(t, y.crane.started("job"))
+	})
+}
+
 // crashDuringHalt leaves a halt in doubt in a lane until its latest start has passed.
 func (y *yard) crashDuringHalt(brake kind.Performer) (tr *tractor, id string) {
 	tr, kinds := y.park("t1"), y.kinds()

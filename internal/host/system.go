@@ -62,6 +62,8 @@ func (h *Host) elsewhere(c *tesselv1.Commitment, system *kind.System) string {
 		return rivalOf(c, system)
 	case c.SentTo == 0 && h.Format() >= commitment.NamesSystems:
 		return unknownSystem
+	case system.AnotherNamedAt6(c.SentTo):
+		return otherAddress
 	case c.SentTo == 0, system.NamedAt6(c.SentTo), system.Call.Has(sent), system.Former.Has(sent):
 		return ""
 	default:

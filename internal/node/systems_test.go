@@ -187,3 +187,21 @@ func TestASystemThatHasForgottenAKeyGetsNoRepeatAndClosesNothing(t *testing.T) {
 		require.Equal(t, 1, l.bookings)
 	}
 }
+
+func TestBeforeTheFinishATargetThatNamesAnotherSystemSendsNoRepeat(t *testing.T) {
+	t.Parallel()
+	for next, want := range map[string]tesselv1.CommitmentState{"ledger": tesselv1.CommitmentState_FULFILLED, "books": tesselv1.CommitmentState_IN_DOUBT} {
+		synctest.Test(t, func(t *testing.T) {
+			l, name := new(ledger), "ledger"
+			b := book(t, time.Hour, &tessel.Performer[int]{Do: l.book}, func(cfg *node.Config) {
+				cfg.FoundsAt = 6
+				cfg.Kinds[0].Systems["book"] = kind.System{Name: name, Call: kind.TargetAddress("book", "http://a.invalid"), Window: time.Hour}
+			})
+			b.Kill("s1", "s2", "s3")
+			name = next
+			l.mend()
+			b.Start("s1", "s2", "s3")
+			require.Equal(t, want, b.after(2*time.Minute).State)
+		})
+	}
+}

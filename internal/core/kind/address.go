@@ -39,12 +39,17 @@ func PerformerAddress(text string) Address {
 	if text == "" {
 		return Address{}
 	}
+	onMachine := strings.HasPrefix(text, "/") || strings.HasPrefix(text, "unix:") // A device or a socket.
 	for _, form := range []string{text, "//" + text} {
-		if to, err := url.Parse(form); err == nil && to.Host != "" && to.Fragment == "" {
+		if to, err := url.Parse(form); !onMachine && err == nil && to.Host != "" && to.Fragment == "" {
 			return addressOf("", to)
 		}
 	}
-	return addressOf("", &url.URL{RawQuery: url.QueryEscape(text)})
+	address := addressOf("", &url.URL{RawQuery: url.QueryEscape(text)})
+	if onMachine {
+		address.mark ^= machineMark()
+	}
+	return address
 }
 
 // addressOf counts the user and the query, which may choose the system as well as hold a secret.
@@ -58,11 +63,20 @@ func addressOf(target string, to *url.URL) Address {
 	address := Address{hash: chain.Digest(target, string(rest), place[:])<<32 | chain.Digest(target, "", place[:])>>32}
 	address.mark = markOf(address.hash)
 	// A loopback address leads to another system on each machine, as to each tractor's own controller.
-	if ip, _ := netip.ParseAddr(to.Hostname()); ip.IsLoopback() || strings.EqualFold(to.Hostname(), "localhost") {
-		address.mark ^= markOf(chain.Digest(machine(), "", nil) << 32)
+	if to.Host != "" && isLoopback(to.Hostname()) {
+		address.mark ^= machineMark()
 	}
 	return address
 }
+
+// isLoopback includes what a dialler takes for this machine: no host, and the unspecified address.
+func isLoopback(host string) bool {
+	ip, _ := netip.ParseAddr(host)
+	name := "." + strings.ToLower(strings.TrimSuffix(host, "."))
+	return host == "" || ip.IsLoopback() || ip.IsUnspecified() || strings.HasSuffix(name, ".localhost")
+}
+
+func machineMark() uint32 { return markOf(chain.Digest(machine(), "", nil) << 32) }
 
 var machine = func() string {
 	name, _ := os.Hostname()

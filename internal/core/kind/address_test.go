@@ -17,6 +17,7 @@ func TestALoopbackAddressIsAnotherSystemOnEachMachine(t *testing.T) {
 	}
 	for text, shared := range map[string]bool{
 		"http://127.0.0.1:9000/lift": false, "http://[::1]/": false, "localhost:9000": false, "http://cranes.example": true, "cranes:9000": true, "the quay's cranes": true,
+		"http://0.0.0.0:9000": false, "[::]:9000": false, ":9000": false, "http://brake.localhost./": false, "/dev/ttyS0": false, "unix:///run/brake.sock": false,
 	} {
 		recorded := on("tractor-1", text).Mark(version.Current)
 		require.True(t, on("tractor-1", text).Has(recorded), text)

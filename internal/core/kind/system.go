@@ -45,6 +45,11 @@ func (s System) NamedAt6(sentTo uint64) bool {
 	return s.Name != "" && check == s.nameMark()|1 || uint32(sentTo) == 0 && s.Call.Has(check)
 }
 
+// AnotherNamedAt6 reports whether it recorded some other system in that way. A tractor of version 6 makes the lower half odd too.
+func (s System) AnotherNamedAt6(sentTo uint64) bool {
+	return sentTo>>32&1 == 1 && sentTo&1 == 0 && !s.NamedAt6(sentTo)
+}
+
 func (s System) nameMark() uint32 { return markOf(s.Place()) }
 
 // KeyNames are those under which hosts compare the KeyHome of a kind's action.

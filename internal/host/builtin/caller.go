@@ -108,7 +108,9 @@ func (c *caller) Do(ctx context.Context, owed *tesselv1.Commitment) kind.Result 
 		return kind.Result{Reason: refusal.Clip(err.Error())}
 	}
 	result := kind.Result{Ending: answer.Ending(), Reason: refusal.Clip(answer.String()), Data: answer.Body}
-	switch {
+	switch stranger := c.calls.Stranger(answer); {
+	case stranger != nil && result.Ending == kind.Done:
+		return kind.Result{Reason: refusal.Clip(stranger.Error())} // A proxy may well refuse a call, but cannot carry it out.
 	case answer.Status == http.StatusAccepted && owed.ReportWithinMs > 0:
 		result.Ending = kind.Accepted
 	case answer.Status == http.StatusAccepted && !c.target.AcceptedIsDone:

@@ -51,3 +51,17 @@ func TestACheckIsBelievedOnlyWhileItsAnswerStatesTheSystem(t *testing.T) {
 	id.Store("")
 	require.Equal(t, kind.Unknown, c.Check(t.Context(), owedWith("")).Ending)
 }
+
+func TestAStrangersSuccessFulfilsNothing(t *testing.T) {
+	for status, want := range map[int]kind.Ending{200: kind.Unknown, 202: kind.Unknown, 421: kind.NotSent, 413: kind.Failed} {
+		server, _ := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodOptions {
+				w.Header().Set("Tessel-System", "cranes")
+			} else {
+				w.WriteHeader(status) // As a proxy's page for a service that has just gone does.
+			}
+		})
+		result := newCaller(Target{System: "cranes", URL: server.URL, AcceptedIsDone: true}).Do(t.Context(), owedWith("x"))
+		require.Equal(t, want, result.Ending, status)
+	}
+}
