@@ -187,7 +187,7 @@ func TestAPlaceholderIsRefused(t *testing.T) {
 		"http://h/?t=${T}", "http://h/$TERMINAL/move", "http://h/?t=$token", "http://u:$word@h/", "http://$host/", "http://h/$(cat t)", "http://h/{{ t }}", "$URL",
 	} {
 		_, err := LoadServer(write(t, "targets: {crane: {url: '"+value+"'}}"), nil)
-		require.ErrorContains(t, err, "line 1: url: no variable is filled in", value)
+		require.ErrorContains(t, err, "line 1: targets.crane.url: no variable is filled in", value)
 	}
 	_, err := LoadTractor("", Flags{"data_dir": "/srv/$site/data"})
 	require.ErrorContains(t, err, "--data-dir: no variable is filled in")

@@ -67,7 +67,7 @@ func read(path string, into settable) error {
 		return fmt.Errorf("%s: holds more than one YAML document", path)
 	}
 	var document yaml.Node
-	if err := cmp.Or(yaml.Unmarshal(file, &document), checkTyped(&document, "", into.settings())); err != nil {
+	if err := cmp.Or(yaml.Unmarshal(file, &document), checkTyped(&document, nil, into.settings())); err != nil {
 		return explain(path, err)
 	}
 	return nil

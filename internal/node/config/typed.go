@@ -22,23 +22,28 @@ var (
 	collections      = []string{"", "contacts", "sites", "targets", "api_hosts", "app_env", "try_later", "cancel_on", "doubt_on"}
 )
 
-// checkTyped refuses the values under a key that would be taken for something else than they seem.
-func checkTyped(node *yaml.Node, key string, settings []Setting) error {
+// checkTyped refuses the values under a path of keys that would be taken for something else than they seem.
+func checkTyped(node *yaml.Node, path []string, settings []Setting) error {
 	if node.Kind == yaml.ScalarNode {
+		key, name := "", strings.Join(path, ".")
+		if len(path) > 0 {
+			key = path[len(path)-1]
+		}
 		whole := slices.Contains(targetNumbers, key) || slices.ContainsFunc(settings, func(s Setting) bool { return s.whole && s.Key == key })
 		switch err := checkText(node.Value); {
 		case err != nil:
-			return fmt.Errorf("line %d: %s: %w", node.Line, key, err)
+			return fmt.Errorf("line %d: %s: %w", node.Line, name, err)
 		case node.Tag == "!!null" && !slices.Contains(collections, key):
-			return fmt.Errorf("line %d: %s has no value; give it one, or delete the line", node.Line, key)
+			return fmt.Errorf("line %d: %s has no value; give it one, or delete the line", node.Line, name)
 		case whole && (node.Tag == "!!float" || octal.MatchString(node.Value)): // It takes 12.7 for 12.
-			return fmt.Errorf("line %d: %s must be a whole number with no point, exponent or leading zero, not %s", node.Line, key, node.Value)
+			return fmt.Errorf("line %d: %s must be a whole number with no point, exponent or leading zero, not %s", node.Line, name, node.Value)
 		}
 	}
+	within := path
 	for i, inner := range node.Content {
 		if node.Kind == yaml.MappingNode && i%2 == 0 {
-			key = inner.Value
-		} else if err := checkTyped(inner, key, settings); err != nil {
+			within = append(slices.Clip(path), inner.Value)
+		} else if err := checkTyped(inner, within, settings); err != nil {
 			return err
 		}
 	}
