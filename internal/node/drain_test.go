@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -68,6 +69,41 @@ func TestAServerThatAShardNeedsIsNotSafeToStop(t *testing.T) {
 		load := s.StartLoad(24, 200*time.Millisecond)
 		time.Sleep(time.Second)
 		require.Less(t, load.Verify(), 5*time.Second)
+	})
+}
+
+// The repair of s1 is followed by moves for balance, in which a shard's last live witness becomes a replica.
+func TestAMoveDoesNotComeToNeedAServerThatIsSafeToStop(t *testing.T) {
+	longtest.Only(t)
+	inSiteOfFive(t, 24, func(t *testing.T, s *nodetest.Site, _, _ []string) {
+		drainFor(s, "s1", 2*time.Second)
+		s.Kill("s1")
+		drainFor(s, "s2", 29*time.Second)
+		admin := clientOf(t, s, "ops", "s3").Admin()
+		safe, since := false, time.Now()
+		var status *tesselv1.SiteStatus
+		for end := since.Add(time.Minute); !safe || time.Since(since) < 2*time.Second; {
+			require.True(t, time.Now().Before(end), "s2 never became safe to stop")
+			var err error
+			status, err = admin.GetSite(t.Context(), new(tesselv1.GetSiteRequest))
+			require.NoError(t, err)
+			if !safe {
+				safe, since = nodetest.Host(status, "s2").SafeToStop, time.Now()
+			}
+			// No server is called safe while a shard is between leaders.
+			if !slices.ContainsFunc(status.Shards, func(shard *tesselv1.ShardStatus) bool { return len(shard.Voters) == 0 }) {
+				require.Equal(t, safe, nodetest.Host(status, "s2").SafeToStop, "%v", status.Warnings)
+			}
+		}
+		require.True(t, slices.ContainsFunc(status.Shards, func(shard *tesselv1.ShardStatus) bool { return len(shard.Voters) == 4 }), "no move was held back")
+
+		s.Kill("s2")
+		load := s.StartLoad(48, 200*time.Millisecond)
+		time.Sleep(time.Second)
+		require.Less(t, load.Verify(), 5*time.Second)
+		s.Await("the moves to end", func(status *tesselv1.SiteStatus) bool {
+			return !slices.ContainsFunc(status.Shards, func(shard *tesselv1.ShardStatus) bool { return shard.Moving || slices.Contains(shard.Voters, "s2") })
+		})
 	})
 }
 

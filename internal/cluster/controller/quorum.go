@@ -21,17 +21,21 @@ type members struct {
 // With no leader, any server that keeps a replica may be a voter.
 func membersOf(m *pb.SiteMap, view *membership.View, group uint32) members {
 	if report := view.Report(group); len(report.GetVoters()) > 0 {
-		g := members{voters: report.Voters, witnesses: report.Witnesses}
-		if len(g.witnesses) > 0 && placement.HasSpares(m) {
-			for i, server := range m.Servers {
-				if id := uint64(i + 1); server.State != tesselv1.ServerState_REMOVED && !slices.Contains(g.all(), id) {
-					g.spares = append(g.spares, id)
-				}
-			}
-		}
-		return g
+		return withSpares(m, report.Voters, report.Witnesses)
 	}
 	return members{voters: slices.Concat(m.Groups[group].Want, m.Groups[group].Leaving)}
+}
+
+func withSpares(m *pb.SiteMap, voters, witnesses []uint64) members {
+	g := members{voters: voters, witnesses: witnesses}
+	if len(witnesses) > 0 && placement.HasSpares(m) {
+		for i, server := range m.Servers {
+			if id := uint64(i + 1); server.State != tesselv1.ServerState_REMOVED && !slices.Contains(g.all(), id) {
+				g.spares = append(g.spares, id)
+			}
+		}
+	}
+	return g
 }
 
 func (g members) all() []uint64 { return slices.Concat(g.voters, g.witnesses) }

@@ -246,8 +246,11 @@ func convert[To, From ~uint64](ids []From) (converted []To) {
 
 // spareVoter returns a follower that is not wanted, for choice one that is behind.
 func (s steering) spareVoter() (spare multiraft.NodeID) {
+	kept := func(id multiraft.NodeID) bool {
+		return controller.KeepsVoter(s.m, s.view, convert[uint64](s.status.Voters), convert[uint64](s.status.Witnesses), uint64(id))
+	}
 	for _, id := range s.status.Voters {
-		if id != s.status.Leader && !s.wanted(id) && s.keepsRoomsApart(id) && (spare == 0 || !s.caughtUp(id)) {
+		if id != s.status.Leader && !s.wanted(id) && s.keepsRoomsApart(id) && (spare == 0 || !s.caughtUp(id)) && !kept(id) {
 			spare = id
 		}
 	}
