@@ -60,6 +60,7 @@ func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentC
 	if change.GetSettle() != nil {
 		d.tellFollowers(c)
 	}
+	d.echo(shard.EchoOf(c, change)) // The shard wants it even if no handler runs.
 	if commitment.IsNoNews(c) {
 		return
 	}
@@ -67,7 +68,6 @@ func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentC
 	if d.in = (kind.Input{Overdue: c}); c.State.Settled() {
 		d.in = kind.Input{Settled: c}
 	}
-	d.echo(shard.EchoOf(c, change))
 	refused, _ := d.handle()
 	if refused == nil {
 		return

@@ -64,6 +64,8 @@ type order struct {
 	// Job is owed to the crane. Then follows if it is fulfilled, and Else if it is cancelled.
 	Job, Key   string
 	Then, Else *order
+	// Due is the deadline of a Job with no Key.
+	Due time.Time `json:",omitzero"`
 }
 
 // clerk is a kind that obeys orders. Its state is its notes.
@@ -119,6 +121,8 @@ func defineClerk() *clerk {
 			c.obey.Schedule(d, "next", o.Timetable[slices.IndexFunc(o.Timetable, d.Now().Before)], *o.Then)
 		case o.Key != "":
 			c.lift.Owe(d, *o, tessel.Key(o.Key))
+		case !o.Due.IsZero():
+			c.lift.Owe(d, *o, tessel.Deadline(o.Due))
 		case o.Job != "":
 			c.lift.Owe(d, *o)
 		}

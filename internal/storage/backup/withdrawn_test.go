@@ -14,9 +14,9 @@ import (
 )
 
 // keepUnsavedCancel has a leader that is cut off cancel a lift, and be the only survivor.
-func (y *yard) keepUnsavedCancel(key string, meanwhile func()) {
+func (y *yard) keepUnsavedCancel(lift order, meanwhile func()) {
 	y.found().crane.setAway(true)
-	lift := order{Job: "lift", Key: key, Then: &order{Note: "done"}, Else: &order{Note: "called off", Job: "refund"}}
+	lift.Job, lift.Then, lift.Else = "lift", &order{Note: "done"}, &order{Note: "called off", Job: "refund"}
 	id := y.send(named("voice"), lift).Commitments[0]
 	time.Sleep(20 * time.Second)
 	leader := y.AwaitHealth().Shards[subject.Shard(named("voice"), nodetest.Shards)].Leader
@@ -45,7 +45,7 @@ func TestAnUnsavedCancelOfWhatLostStepsDidIsWithdrawn(t *testing.T) {
 	for _, key := range []string{"", "box"} {
 		t.Run("key "+key, func(t *testing.T) {
 			inYard(t, func(t *testing.T, y *yard) {
-				y.keepUnsavedCancel(key, func() {
+				y.keepUnsavedCancel(order{Key: key}, func() {
 					y.crane.setAway(false)
 					y.awaitStart("lift")
 				})
@@ -68,11 +68,39 @@ func TestAnUnsavedCancelOfWhatLostStepsDidIsWithdrawn(t *testing.T) {
 
 func TestASubjectHearsOnceOfAnUnsavedCancelThatARulingBearsOut(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
-		y.keepUnsavedCancel("", func() {})
+		y.keepUnsavedCancel(order{}, func() {})
 		require.NoError(t, y.ruleCancelled(y.awaitState("lift", inDoubt)))
 		y.awaitState("lift", cancelled)
 		require.Equal(t, []string{"called off"}, y.notes(named("voice")))
 		require.Len(t, y.commitments()["refund"], 1)
 		require.Empty(t, y.crane.started())
+	})
+}
+
+func TestASubjectGoesOnAfterTheDeadlineOfAWithdrawnCancel(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		due := time.Now().Add(5 * time.Minute)
+		y.keepUnsavedCancel(order{Due: due}, func() {})
+		require.False(t, y.awaitState("lift", inDoubt).Overdue)
+		time.Sleep(time.Until(due) + time.Minute)
+		lift := y.awaitState("lift", inDoubt)
+		require.True(t, lift.Overdue)
+		require.NoError(t, y.ruleCancelled(lift))
+		y.awaitState("lift", cancelled)
+		require.Equal(t, []string{"called off"}, y.notes(named("voice")))
+	})
+}
+
+func TestASubjectGoesOnAfterARulingThatKeepsTheEchoOfAWithdrawnCancel(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.keepUnsavedCancel(order{}, func() {})
+		lift := y.awaitState("lift", inDoubt)
+		_, err := y.client.API().ResolveCommitment(t.Context(), &tesselv1.ResolveCommitmentRequest{
+			Subject: lift.Subject, Id: lift.Id, State: cancelled, By: "ops", Reason: "I looked", KeepsEcho: true,
+			IdempotencyKey: lift.IdempotencyKey, ReleasedAt: lift.OpenedAt, EchoMs: lift.EchoMs,
+		})
+		require.NoError(t, err)
+		y.awaitState("lift", cancelled)
+		require.Equal(t, []string{"called off"}, y.notes(named("voice")))
 	})
 }
