@@ -20,6 +20,8 @@ import (
 const (
 	// haltFile says why a server may not go on. Only an operator removes it.
 	haltFile = "halted"
+	// wentBackFile has the last evidence for which this disk halted as gone back. It outlasts haltFile, and other old disks lack it.
+	wentBackFile = "went-back"
 	// tellTime bounds the wait for the others to have heard.
 	tellTime = time.Second
 )
@@ -47,8 +49,13 @@ func (k *Keeper) checkHistory(ctx context.Context, m *pb.SiteMap, view *membersh
 }
 
 // WentBack halts every server that is heard, since something outside the site knows of steps that it has lost.
-func (k *Keeper) WentBack(evidence string) {
+// It returns false if this disk has halted for that already, since an operator who starts it again has chosen it.
+func (k *Keeper) WentBack(evidence string) bool {
+	if overruled, _ := k.cfg.Folder.Read(wentBackFile); string(overruled) == evidence {
+		return false
+	}
 	k.hearOfStranger(k.cfg.Roster.Name(), pb.Encode(&pb.Stranger{WentBack: evidence}))
+	return true
 }
 
 // whyGiveWay returns "" if this server need not.
@@ -97,6 +104,9 @@ func (k *Keeper) halt(ctx context.Context, by *pb.Stranger, reason string) error
 		}
 	}
 	err := k.cfg.Folder.Write(haltFile, []byte(reason))
+	if err == nil && by.WentBack != "" {
+		err = k.cfg.Folder.Write(wentBackFile, []byte(by.WentBack))
+	}
 	ctx, cancel := context.WithTimeout(ctx, tellTime)
 	defer cancel()
 	k.cfg.Roster.CallRoll(ctx) // An exit drops the frames that are queued.

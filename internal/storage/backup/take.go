@@ -46,8 +46,8 @@ type Config struct {
 	ReadSegment func(context.Context, segment.Info) ([]byte, error)
 	// Archive is nil if the site has none.
 	Archive archive.Store
-	// WentBack halts the site. It must not block.
-	WentBack func(evidence string)
+	// WentBack halts the site and returns true, unless an operator has chosen its disks against this evidence.
+	WentBack func(evidence string) bool
 	Clock    env.Clock
 	Log      *slog.Logger
 }

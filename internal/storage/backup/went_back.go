@@ -1,21 +1,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 )
 
 // Images of all the disks that had a step look like a power cut to the site. But its continuous backup may have come further than they have.
-
-// haltedFor names the cut for which a site has halted. An operator who starts it again has chosen its disks.
-func haltedFor(siteID uint64) string { return fmt.Sprintf("halted-for-%x", siteID) }
 
 // haltsIfBehind reports whether the site has less than its last point, which may be nil. It must come before the next point hides that.
 func (s *Service) haltsIfBehind(ctx context.Context, last *pb.BackupProgress) bool {
@@ -35,17 +32,15 @@ func (s *Service) haltsIfBehind(ctx context.Context, last *pb.BackupProgress) bo
 		s.note(time.Time{}, err)
 	}
 	for shard, then := range last.Cut.Shards {
-		if now[shard].GetEntries() >= then.Entries || forcedSince(then, now[shard]) {
-			continue
+		if isBehind(now[shard], then) {
+			s.Log.Warn("the continuous backup has steps that a shard lacks", "shard", shard, "entries", now[shard].GetEntries(), "backed_up", then.Entries)
+			return s.WentBack(fmt.Sprintf("the backup of %s in its archive has steps that its disks lack, so they have gone back", last.Cut.Taken.AsTime().Format(time.RFC3339Nano)))
 		}
-		if chosen, _ := s.catalog().load(ctx, haltedFor(last.SiteId)); proto.Equal(chosen.GetCut(), last.Cut) {
-			return false
-		}
-		// If this is not saved, the site only halts once more.
-		_ = s.catalog().save(ctx, haltedFor(last.SiteId), &pb.BackupProgress{Cut: last.Cut})
-		s.WentBack(fmt.Sprintf("the backup of %s in its archive has steps of shard %d that its disks lack, so they have gone back",
-			last.Cut.Taken.AsTime().Format(time.RFC3339), shard))
-		return true
 	}
 	return false
+}
+
+// isBehind allows for what an abandonment has lost since the cut. A shard from before one that the cut follows is of a history that was given up.
+func isBehind(now, cut *pb.ShardReport) bool {
+	return cmp.Or(cmp.Compare(multiraft.Forcings(now.GetIndex()), multiraft.Forcings(cut.GetIndex())), cmp.Compare(now.GetEntries(), cut.GetEntries())) < 0
 }

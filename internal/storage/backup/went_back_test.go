@@ -2,14 +2,39 @@ package backup_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
+
+func (y *yard) images() map[string]*vfs.MemFS {
+	images := map[string]*vfs.MemFS{}
+	for _, name := range y.Servers() {
+		images[name] = y.Copy(name)
+	}
+	return images
+}
+
+// requireHaltOn stops the site, and starts it on some images.
+func (y *yard) requireHaltOn(images map[string]*vfs.MemFS) {
+	y.Kill(y.Servers()...)
+	maps.Copy(y.Disks, images)
+	y.Start(slices.Sorted(maps.Keys(images))...)
+	for name := range images {
+		select {
+		case err := <-y.Running[name].Failed():
+			require.ErrorContains(y.T, err, "they have gone back")
+		case <-time.After(5 * time.Second):
+			require.FailNow(y.T, name+" goes on")
+		}
+	}
+}
 
 func TestASiteWhoseDisksAreBehindItsContinuousBackupHalts(t *testing.T) {
 	for name, restores := range map[string]bool{"and is restored": true, "and goes on if told to": false} {
@@ -18,24 +43,11 @@ func TestASiteWhoseDisksAreBehindItsContinuousBackupHalts(t *testing.T) {
 				objects := fault.NewArchive(1)
 				y.withArchive(objects, true)
 				y.found().send(named("a"), order{Note: "earlier"})
-				all, images := y.Servers(), map[string]*vfs.MemFS{}
 				time.Sleep(5 * time.Second)
-				for _, name := range all {
-					images[name] = y.Copy(name)
-				}
+				all, images := y.Servers(), y.images()
 				y.send(named("a"), order{Note: "saved"})
 				time.Sleep(20 * time.Second)
-				y.Kill(all...)
-				maps.Copy(y.Disks, images)
-				y.Start(all...)
-				for _, name := range all {
-					select {
-					case err := <-y.Running[name].Failed():
-						require.ErrorContains(t, err, "they have gone back")
-					case <-time.After(5 * time.Second):
-						require.FailNow(t, name+" goes on")
-					}
-				}
+				y.requireHaltOn(images)
 				if restores {
 					y.RestoreFrom(objects, "")
 					require.Equal(t, []string{"earlier", "saved"}, y.notes(named("a")))
@@ -52,4 +64,75 @@ func TestASiteWhoseDisksAreBehindItsContinuousBackupHalts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// After the first halt the operator tries later images, and then the current disks.
+func TestEachSetOfOldDisksHalts(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.withArchive(fault.NewArchive(1), true)
+		y.found()
+		var tries []map[string]*vfs.MemFS
+		for _, note := range []string{"first", "second", "third"} {
+			y.send(named("a"), order{Note: note})
+			time.Sleep(10 * time.Second)
+			tries = append(tries, y.images())
+		}
+		y.requireHaltOn(tries[0])
+		y.requireHaltOn(tries[1])
+		all := y.Servers()
+		y.Kill(all...)
+		maps.Copy(y.Disks, tries[2])
+		y.Start(all...)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, []string{"first", "second", "third"}, y.notes(named("a")))
+	})
+}
+
+func TestDisksFromBeforeAnAbandonmentThatTheBackupHasHalt(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.withArchive(fault.NewArchive(1), true)
+		y.found().send(named("a"), order{Note: "earlier"})
+		time.Sleep(5 * time.Second)
+		images, lost := y.images(), y.Servers()[1:]
+		y.Kill(lost...)
+		time.Sleep(3 * time.Second)
+		_, err := y.client.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: lost, Yes: true, NothingLost: true})
+		require.NoError(t, err)
+		y.send(named("a"), order{Note: "saved"})
+		time.Sleep(20 * time.Second)
+		y.requireHaltOn(images)
+	})
+}
+
+func TestNoPowerCutOrAbandonmentHaltsASiteThatIsNotBehindItsBackup(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.withArchive(fault.NewArchive(1), true)
+		y.found()
+		all := y.Servers()
+		cutPower := func() {
+			for gap := time.Duration(0); gap < 4*time.Second; gap += 900 * time.Millisecond {
+				y.send(named("a"), order{Note: "note"})
+				time.Sleep(gap)
+				y.Kill(all...)
+				y.Start(all...)
+			}
+			time.Sleep(10 * time.Second)
+			y.AwaitHealth()
+		}
+		cutPower()
+
+		// The backup has a step that the survivor lacks.
+		y.Kill(all[0])
+		y.send(named("a"), order{Note: "lost"})
+		time.Sleep(10 * time.Second)
+		y.Kill(all[1:]...)
+		for _, name := range all[1:] {
+			y.Disks[name] = vfs.NewCrashableMem()
+		}
+		y.Start(all...)
+		y.abandonDisks()
+		y.AwaitHealth()
+		cutPower()
+		require.NotContains(t, y.notes(named("a")), "lost")
+	})
 }
