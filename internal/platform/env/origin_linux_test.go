@@ -26,5 +26,5 @@ func TestAFileKeepsItsOriginAndACopyHasAnother(t *testing.T) {
 	require.NoError(t, os.Rename(file, moved))
 	require.Equal(t, first, origin(moved))
 	require.NoError(t, exec.Command("cp", "-a", moved, file).Run())
-	require.NotEqual(t, first, origin(file))
+	require.False(t, env.SameOrigin(first, origin(file)))
 }

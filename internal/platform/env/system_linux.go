@@ -21,14 +21,13 @@ func (systemClock) Uptime() time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// origin prefers the birth time, since inodes are used again, and some file systems number them anew at each mount.
 func origin(path string) string {
 	var stat unix.Statx_t
 	switch err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_INO, &stat); {
 	case err != nil:
 		return ""
 	case stat.Mask&unix.STATX_BTIME != 0 && stat.Btime.Sec != 0:
-		return fmt.Sprintf("born %d.%09d", stat.Btime.Sec, stat.Btime.Nsec)
+		return fmt.Sprintf("inode %d%s%d.%09d", stat.Ino, bornAt, stat.Btime.Sec, stat.Btime.Nsec)
 	}
 	return fmt.Sprintf("inode %d", stat.Ino)
 }

@@ -19,7 +19,7 @@ func (f *Folder) TakeOrigin(origin string) (copied bool, _ error) {
 		return false, nil
 	case err != nil && !errors.Is(err, ErrDamaged):
 		return false, err
-	case origin != "" && origin != string(noted):
+	case origin != "" && !env.SameOrigin(origin, string(noted)):
 		return true, nil
 	}
 	return false, errors.Join(f.Remove(OriginFile), env.SyncDir(f.fs, f.dir))
