@@ -25,8 +25,10 @@ My next version wanted a spare under every membership in force. But a leader soo
 - On a larger site, a power cut that leaves two servers dead stops every group that has either. Before, it stopped those that had both.
 - A site of six with three dead stops the groups that would have saved on three.
 
-**Left.** Servers go by their own site maps. If a site gains or loses its spares just as two servers are cut off, a leader can save on three while the rest believe that it needs four. The rule would have to be in each group's membership to close that.
+**Left.** Servers go by their own site maps. If a site gains or loses its spares just as two servers are cut off, a leader can save on three while the rest believe that it needs four. The rule would have to be in each group's membership to close that. `multiraft.TestAnEntryOutlastsAPowerCutAndTwoOldDisksThoughItsLeaderKnewOfNoSpare` is expected to fail.
+A second map, made once every server has the first, could let restarts trust the spares only then. It was not built: a server that returns on an old disk has the earlier map again, and may lead with it.
 Until an upgrade is finished, leaders use no spares and a power cut needs four of five, as in version 6.
 
 **Tests.** `multiraft.TestAnEntryThatThreeServersSavedOutlastsAPowerCutAndTwoOldDisks`, `multiraft.TestASiteWithASpareComesBackFromAPowerCutWithoutAnyOneServer` and `multiraft.TestRandomFaultsWithASpare`.
 Four tests of whole sites and one scenario demanded that five come back without one, and now have six servers. Five more, about power cuts during repairs of a site of five, and the engine's older tests, run by the rule of an unfinished site.
+`node.TestAPowerCutDuringARepairOfFiveNeedsAtMostAnAbandonmentThatLosesNothing` and `multiraft.TestRandomFaultsWithNoSpare` have those cases by today's rule.

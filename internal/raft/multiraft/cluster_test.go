@@ -37,6 +37,8 @@ type options struct {
 	site []NodeID
 	// usesSpares is as on a site that has finished its upgrade. It has some if it has over five servers.
 	usesSpares bool
+	// oldMaps lists the servers that have yet to hear of the site's spares.
+	oldMaps []NodeID
 	// founding, if set, runs before the servers that it leaves stopped are started.
 	founding func(*cluster)
 	seed     uint64
@@ -98,11 +100,11 @@ func simulate(t *testing.T, o options, test func(*cluster)) {
 	})
 }
 
-func (cl *cluster) spares() Spares {
+func (cl *cluster) spares(of NodeID) Spares {
 	switch {
 	case !cl.usesSpares:
 		return SparesUnknown
-	case len(cl.site) > 5:
+	case len(cl.site) > 5 && !slices.Contains(cl.oldMaps, of):
 		return WithSpares
 	}
 	return NoSpares
@@ -195,7 +197,7 @@ func (cl *cluster) open(id NodeID) *node {
 	n.engine, err = Open(Config{
 		ID: id, FS: n.hookedFS(), Dir: "/data/raft", Transport: n, LogBudget: cl.budget, CopyRate: cl.copyRate, Unused: n.unused,
 		Servers: func() []NodeID { return cl.site },
-		Spares:  cl.spares,
+		Spares:  func() Spares { return cl.spares(id) },
 		Log:     slog.New(slog.NewTextHandler(cl.t.Output(), nil)).With("node", id),
 		Fatal:   func(err error) { n.fatal <- err },
 	})

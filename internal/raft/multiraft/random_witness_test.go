@@ -13,6 +13,8 @@ func TestRandomFaultsWithWitnesses(t *testing.T) { randomFaultsWithWitnesses(t, 
 
 func TestRandomFaultsWithASpare(t *testing.T) { randomFaultsOn(t, withSpare, 0, 6) }
 
+func TestRandomFaultsWithNoSpare(t *testing.T) { randomFaultsOn(t, withNoSpare, 0, 6) }
+
 func randomFaultsWithWitnesses(t *testing.T, from, to uint64) { randomFaultsOn(t, witnessed, from, to) }
 
 func randomFaultsOn(t *testing.T, site options, from, to uint64) {
@@ -61,7 +63,7 @@ func (s *storm) outage(away NodeID) {
 	s.load(30)
 }
 
-// requireComeback demands progress after a power cut that one server does not return from.
+// requireComeback demands progress after a power cut that one server does not return from, unless the site must wait for all.
 func (s *storm) requireComeback() {
 	s.converge()
 	s.node(s.any()).slow("sync", 5*time.Millisecond)
@@ -70,7 +72,11 @@ func (s *storm) requireComeback() {
 		time.Sleep(hop)
 	}
 	s.tear(s.random.IntN(3)*50, s.servers...)
-	s.start(except(s.servers, s.any())...)
+	away := s.any()
+	if s.start(except(s.servers, away)...); s.spares(away) == NoSpares {
+		time.Sleep(sealAfter)
+		s.start(away)
+	}
 }
 
 func (s *storm) runWhileReshuffling() {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 var (
@@ -37,6 +39,24 @@ func TestAnEntryThatThreeServersSavedOutlastsAPowerCutAndTwoOldDisks(t *testing.
 			}
 		}
 	}
+}
+
+// The leader has yet to hear that the sixth server has joined.
+func TestAnEntryOutlastsAPowerCutAndTwoOldDisksThoughItsLeaderKnewOfNoSpare(t *testing.T) {
+	knownbug.Expect(t, "it went on without the entry")
+	site := withSpare
+	site.oldMaps = []NodeID{a}
+	simulate(t, site, func(cl *cluster) {
+		time.Sleep(3 * tickInterval)
+		old := []image{cl.backup(a), cl.backup(b)}
+		cl.crash(v, w)
+		cl.write(0, 1, 0)
+		cl.crash(cl.runningIDs()...)
+		cl.images[a], cl.images[b], cl.oldMaps = old[0], old[1], nil
+		cl.start(except(site.site, c)...)
+		time.Sleep(10 * time.Second)
+		require.Nil(t, cl.leader(0), "it went on without the entry")
+	})
 }
 
 func TestASiteWithASpareComesBackFromAPowerCutWithoutAnyOneServer(t *testing.T) {
