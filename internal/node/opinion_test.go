@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/shardtest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // forgetOnLeader leaves shard 0 with a leader that lacks what a command wrote, though all three trails are the same.
@@ -131,5 +133,30 @@ func TestAFaultyFollowerHoldsUpNoGrantAndPlantsNoAnswer(t *testing.T) {
 			require.True(t, refusal.Is(err, refusal.NotFound), err)
 		}
 		awaitRebuild(s, faulty)
+	})
+}
+
+// The follower that is left must first catch up on what it missed.
+func TestGrantsGoOnWithOneFollowerDeadAndTheOtherJustBack(t *testing.T) {
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, _ *nodetest.Load) {
+		leader := s.AwaitHealth().Shards[0].Leader
+		followers := slices.DeleteFunc(s.Servers(), func(name string) bool { return name == leader })
+		s.Net.CutBoth(followers[0], fault.Anyone)
+		for i := range 200 {
+			require.True(t, isGranted(s, leader, shardtest.Claims(claimInShardZero(fmt.Sprint("lift", i), "first"))))
+		}
+		time.Sleep(5 * time.Second)
+		s.Kill(followers[1])
+		s.Net.HealAll()
+		began := time.Now()
+		for name, form := range claimForms {
+			for !isGranted(s, leader, form(claimInShardZero(name, "first"))) {
+				require.Less(t, time.Since(began), 5*time.Second)
+				time.Sleep(10 * time.Millisecond)
+			}
+			require.False(t, isGranted(s, leader, form(claimInShardZero("lift7", "second"))), "granted twice")
+		}
+		_, err := s.Client().API().Describe(within(t, 5*time.Second), &tesselv1.DescribeRequest{Subject: straySubject})
+		require.True(t, refusal.Is(err, refusal.NotFound), err)
 	})
 }

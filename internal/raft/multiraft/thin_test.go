@@ -55,7 +55,7 @@ func TestAnEntryOutlastsAPowerCutAndTwoOldDisksThoughItsLeaderKnewOfNoSpare(t *t
 		cl.images[a], cl.images[b], cl.oldMaps = old[0], old[1], nil
 		cl.start(except(site.site, c)...)
 		time.Sleep(10 * time.Second)
-		require.Nil(t, cl.leader(0), "it went on without the entry")
+		require.Nil(cl.t, cl.leader(0), "it went on without the entry")
 	})
 }
 
