@@ -171,6 +171,27 @@ func TestOneCopiedFolderAtATimeNeedsNoOperator(t *testing.T) {
 	})
 }
 
+// The first is stopped as soon as the status is clean, and the second is copied meanwhile.
+func TestAFolderIsNoCopyOnceTheStatusPasses(t *testing.T) {
+	inSiteWithOrigins(t, 3, func(t *testing.T, s *nodetest.Site, copies origins) {
+		s.Kill("s1")
+		copies["s1"]++
+		s.Start("s1")
+		admin := s.Client().Admin()
+		for end := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+			status, err := admin.GetSite(t.Context(), new(tesselv1.GetSiteRequest))
+			if err == nil && len(status.Problems) == 0 {
+				break
+			}
+			require.True(t, time.Now().Before(end), status)
+		}
+		s.Kill("s1", "s2")
+		copies["s2"]++
+		s.Start("s1", "s2")
+		s.AwaitHealth()
+	})
+}
+
 func TestASiteThatWasMovedByCopyingGoesOnAtTheOperatorsWord(t *testing.T) {
 	for _, servers := range []int{3, 5} {
 		for name, giveWord := range map[string]func(*testing.T, *nodetest.Site){

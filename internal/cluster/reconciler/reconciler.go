@@ -40,6 +40,8 @@ type Replicas interface {
 	Commands(group uint32) uint64
 	// Trouble says what is wrong with the server's disk, if anything.
 	Trouble() string
+	// ConfirmRecovery is told that every replica has caught up, and reports whether the server's folder says so too. It does not wait.
+	ConfirmRecovery() bool
 	// Stalled counts the work that is not going on, in the shards that the server leads.
 	Stalled() *tesselv1.Stalled
 }

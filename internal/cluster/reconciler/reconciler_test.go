@@ -42,6 +42,8 @@ type disk struct {
 
 func (*disk) Stalled() *tesselv1.Stalled { return nil }
 
+func (*disk) ConfirmRecovery() bool { return true }
+
 func (d *disk) Trouble() string { return *d.trouble.Load() }
 
 func TestWhatAnEarlierDrainFoundMakesNoServerSafeToStop(t *testing.T) {

@@ -120,6 +120,7 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 				recovered = false
 			}
 		}
+		recovered = recovered && k.Replicas.ConfirmRecovery()
 	}
 	if draining && !k.Roster.View().Heard[k.Roster.Name()].Draining {
 		k.drains.Add(1)
