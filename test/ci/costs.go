@@ -50,7 +50,8 @@ func (c costs) of(j *job) cost {
 	if known, ok := c[j.id()]; ok {
 		return known
 	}
-	return unknownCost
+	// Those that need many cores tend to be long.
+	return cost{unknownCost.time * time.Duration(max(j.cores, 1)), unknownCost.memory}
 }
 
 // note goes by CPU time where it can, since that depends little on what else the machine does.

@@ -150,12 +150,12 @@ func scripts() []*job {
 		script("lint", "removed-tests", 0, "", ".ci/runner removed", ""),
 		// The README's command, on Go's own runtime and many threads. The flags only name each test, and take no result from a cache.
 		script("readme", "go-test", 8, "", "go test -count=1 -v ./..."),
-		script("examples", "demo", 4, ports, "go run ./cmd/tessel demo"),
-		script("examples", "docs", 4, ports, ".ci/readme-examples", "docs/calling.md", "docs/reference/"),
-		script("examples", "tutorial", 4, ports, ".ci/tutorial", "docs/tutorial.md", "examples/library/"),
-		script("examples", "node", 4, "", ".ci/node-example", "examples/node/", "proto/"),
-		script("examples", "typescript", 4, sdk, ".ci/typescript", "sdk/", "docs/typescript.md"),
+		script("examples", "demo", 2, ports, "go run ./cmd/tessel demo"),
+		script("examples", "docs", 2, ports, ".ci/readme-examples", "docs/calling.md", "docs/reference/"),
+		script("examples", "tutorial", 2, ports, ".ci/tutorial", "docs/tutorial.md", "examples/library/"),
+		script("examples", "node", 2, "", ".ci/node-example", "examples/node/", "proto/"),
+		script("examples", "typescript", 2, sdk, ".ci/typescript", "sdk/", "docs/typescript.md"),
 		script("examples", "installation", 4, "", ".ci/installation", "deploy/release"),
-		script("examples", "bench", 4, "", "go test -C bench -count=1 -v ./...", "bench/"),
+		script("examples", "bench", 3, "", "go test -C bench -count=1 -v ./...", "bench/"),
 	}
 }

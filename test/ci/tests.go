@@ -117,10 +117,14 @@ func (r run) job(part string, b *builder) *job {
 // coresOf says how many cores a test gets on Go's own runtime.
 func coresOf(r run) int {
 	switch {
-	case r.test == "TestASiteGrowsToTwentyAndShrinksAgain" || r.test == "TestPromisesHoldUnderFaults":
+	case r.test == "TestASiteGrowsToTwentyAndShrinksAgain":
 		return 8
-	case r.pkg == "./cmd/tessel-sim" || r.pkg == "./test" || r.pkg == "./test/release" || inMemory(r.pkg, r.race):
-		return 4 // These run whole sites, or are here for their many threads.
+	case r.test == "TestPromisesHoldUnderFaults":
+		return 6
+	case inMemory(r.pkg, r.race):
+		return 4 // It is here for the threads.
+	case !r.race && (r.pkg == "./cmd/tessel-sim" || r.pkg == "./test" || r.pkg == "./test/release"):
+		return 3 // These put sites under load.
 	}
 	return 2
 }
