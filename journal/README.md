@@ -186,6 +186,8 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Silence in tesseltest](a-silent-tractor-in-tesseltest.md): how a test's tractor goes offline.
 - [Chance failures](chance-failures.md): finding tests that fail now and then.
 - [CI](ci-in-parallel.md): running its steps side by side.
+- [One queue for CI](one-queue-for-ci.md): building once, and sharing the cores among all checks.
+- [Replaying a schedule](replaying-a-schedule.md): an overlay of the runtime that makes a failure repeat.
 - [Folders](folders.md): the layout and names of `internal/`.
 - [The manual](the-manual.md): steps by task, and rules in the reference.
 
