@@ -35,8 +35,8 @@ type Performer[A any] struct {
 	// commitment then goes on under a fresh key, or is cancelled if it has a [Key].
 	// [Accepted] says that the work is under way. Any other error decides nothing. Check may be nil.
 	Check func(ctx context.Context, call Call[A]) (answer []byte, err error)
-	// A host makes 16 calls at once to each [Destination], or MinCalls if that is more. It doubles that while they all take
-	// under 1.5 s, and adds 16 whenever none has ended for a second. MaxCalls caps them, and its checks likewise. Either may be 0.
+	// A host makes 16 calls at once to each [Destination], or MinCalls if that is more. It doubles that while they take
+	// under 1.5 s on average, and adds 16 whenever none has ended for a second. MaxCalls caps them, and its checks likewise. Either may be 0.
 	MinCalls, MaxCalls int
 	// LongestCall is how long a sound Do can take. The status names one that takes longer, and nothing ends it. 0 means 2 minutes.
 	LongestCall time.Duration

@@ -16,6 +16,8 @@ const (
 	// A target's call is quick if it takes under one part in timeoutParts of its timeout, so twice as many could not come near that.
 	timeoutParts   = 16
 	performerQuick = 1500 * time.Millisecond
+	// A performer's calls are often uneven, so one may take as long as a target's by default while the latest averagedCalls are quick on average.
+	performerTail, averagedCalls = time.Minute / timeoutParts, 8
 	// When none of a performer's calls has ended for stall, performerFloor more may begin.
 	stall = time.Second
 )
@@ -25,7 +27,7 @@ const (
 type limit struct {
 	// calls stays from floor to most. Only a backlog after an outage goes lower, down to least, and only probes and halts higher, up to declared.
 	calls, least, floor, most, declared int
-	quick                               time.Duration
+	quick, average                      time.Duration
 	untimed                             bool
 
 	// A round is the calls up to this number, from when they fill the limit until all have ended. It is 0 if there is none.
@@ -76,8 +78,11 @@ func (l *limit) began(all *crowd, othersWait bool, now time.Duration) {
 
 // ended counts a call that has left the crowd. There may be no room to grow.
 func (l *limit) ended(c *Call, all *crowd, result kind.Result, room bool, now time.Duration) {
+	took := now - c.beganAt
+	l.average += (took - l.average) / averagedCalls
+	excused := l.untimed && took <= performerTail && l.average <= l.quick
 	switch l.movedAt = now; {
-	case result.Ending == kind.Unknown || now-c.beganAt > l.quick:
+	case result.Ending == kind.Unknown || took > l.quick && !excused:
 		if l.round = 0; c.number > l.halvedAt {
 			l.calls, l.halvedAt = max(l.calls/2, l.floor), all.begun
 		}

@@ -65,7 +65,7 @@ func TestHostsThatShareATargetKeepItBusyAndItsQueueShort(t *testing.T) {
 }
 
 func TestATargetThatKeepsItsPaceGetsManyCallsAtOnce(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
+	random, uneven := rand.New(rand.NewPCG(1, 2)), rand.New(rand.NewPCG(1, 2))
 	for name, c := range map[string]struct {
 		limits kind.Limits
 		takes  func() time.Duration
@@ -78,6 +78,7 @@ func TestATargetThatKeepsItsPaceGetsManyCallsAtOnce(t *testing.T) {
 		"slow, unsaid":      {usual, always(2 * time.Second), 3 * time.Minute},
 		"said to be wide":   {kind.Limits{MinCalls: 1000}, always(2 * time.Second), 11 * time.Second},
 		"near its timeout":  {wide, always(7 * time.Second), 10 * time.Minute},
+		"uneven, unsaid":    {kind.Limits{}, func() time.Duration { return between(uneven, time.Millisecond, 2*time.Second) }, time.Minute},
 		"cranes":            {kind.Limits{MinCalls: 512}, func() time.Duration { return time.Second + time.Duration(random.Int64N(int64(time.Minute))) }, 10 * time.Minute},
 		"a long tail":       {kind.Limits{MinCalls: 512}, func() time.Duration { return time.Duration(random.ExpFloat64() * float64(time.Second)) }, 2 * time.Minute},
 	} {
