@@ -10,4 +10,6 @@ A second reader of [which system a call went to](../which-system.md) compared it
 
 **The first has a price.** A stranger that does the work, against the rule that it must answer 421, leaves a doubt which the right system later closes. The work is then done there too.
 
+TypeScript's `post` erred the other way, and put a call in doubt after a proxy's 429 or 404. It now tries again, as the other two do.
+
 **Left.** A release of format 6 has no room for the machine, since version 6 compares the same bits. So a target's loopback URL in such a release is the same system on every machine, as it was in version 6, and stays so after the finish.

@@ -49,7 +49,7 @@ export class NotSent extends Error {
 /** The SDK's own NotSent. It speaks for one post or one look at the lease, and not for the rest of the call. */
 export class PartNotSent extends NotSent {}
 
-/** A 307 or 308. Its post was sent, and the target says that it did nothing. */
+/** A 307 or 308, or a stranger's refusal. Its post was sent, and the target says that it did nothing. */
 export class Redirected extends PartNotSent {}
 
 /** The outside system has accepted work, for an action that awaits no report. */

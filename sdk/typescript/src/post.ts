@@ -15,6 +15,8 @@ export interface PostOptions {
   acceptedIsDone?: boolean;
 }
 
+/** The statuses after which a target's call is tried again. A proxy gives them too, and knows no system's id. */
+const putOff = [400, 401, 403, 404, 405, 407, 421, 426, 429];
 const defaultTimeoutMs = 60_000;
 /** A longer timer would fire at once. */
 const longestMs = 2 ** 31 - 1;
@@ -47,7 +49,7 @@ export async function post(call: Call<unknown>, url: string | URL, options: Post
     const reply = await exchange.send(body);
     const stranger = expected?.stranger(reply);
     if (reply.status === 307 || reply.status === 308) throw new Redirected(`HTTP ${reply.status}${destinationOf(reply)}`);
-    if (stranger) throw reply.status === 421 ? new Redirected(stranger) : new Error(stranger);
+    if (stranger) throw putOff.includes(reply.status) ? new Redirected(stranger) : new Error(stranger);
     if (reply.status === 202 && !call.token && !options.acceptedIsDone)
       throw new Undeclared(
         'HTTP 202 says that the target has taken the work on, and not that it is done; give the action reportsWithinMs, or the post acceptedIsDone',

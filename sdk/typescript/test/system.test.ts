@@ -43,6 +43,13 @@ test('a check is believed only while its answer states the system', async (t) =>
   assert.notEqual((await perform('check', url)).ending, 'failed');
 });
 
+test("a proxy's refusal needs no id, and closes no key", async (t) => {
+  const busy = (response: ServerResponse) => response.writeHead(429).end();
+  const cranes = await serve(t, stating('cranes'), busy, stating('cranes'), busy);
+  assert.equal((await perform('do', `http://${cranes.address}/busy`)).ending, 'notSent');
+  assert.notEqual((await perform('check', `http://${cranes.address}/busy`)).ending, 'failed');
+});
+
 test('a kind tells its host of its internal commands, under all their names', () => {
   const kind = new Kind('k', {});
   kind.command('wind', z.null(), () => {});
