@@ -23,7 +23,7 @@ func (a *ActionType[S, A]) OnBoard() *ActionType[S, A] {
 func (d *Decision) OnBoard() bool { return d.in.OnBoard }
 
 // TimeInDoubt reports that [Decision.Now] may be behind by any amount: the tractor has rebooted, and has had no link since.
-// A time that is set from it may then have passed when the link comes.
+// A timer that is set then keeps its wait, but a deadline or a time to start may have passed when the link comes.
 func (d *Decision) TimeInDoubt() bool { return d.in.TimeInDoubt }
 
 // ScheduleWhenSilent is [CommandType.Schedule] for a timer that also waits until

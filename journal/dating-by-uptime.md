@@ -21,7 +21,7 @@ An upload carries the uptime at which it is sent, so the shard dates each step b
 - **After a second reboot** the earlier uptime means nothing. The step was before the present boot began, so work is flagged if that was after its deadline. A word of work keeps its earliest date.
 - The file of the time no longer has the wall clock's last error, which only the belief used.
 
-**Cost.** After any reboot in a lane, and not only a long one, requests that name a time are refused until the link. A timer that an outcome's handler sets meanwhile may fire early by the time off.
+**Cost.** After any reboot in a lane, and not only a long one, requests that name a time are refused until the link. A timer that an outcome's handler sets meanwhile [fired early by the time off](bugs/a-timer-set-after-a-reboot-fired-at-the-link.md).
 An undated entry has about 17 bytes more. A server's step pays a few comparisons, and larger structs.
 `host.BenchmarkKeptCommitment` was timed for this, overtaken rulings and named releases together. A commitment allocates about 50 bytes more of 5,100, in as many allocations.
 

@@ -597,8 +597,11 @@ type SetTimer struct {
 	// As in Entry, for the step that handles it.
 	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	EchoUntilUnixMs int64  `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set if that entry is undated, so that the due time may be early. Its holder sets the timer again, for wait_ms after this moment.
+	Undated       *Uptime `protobuf:"bytes,3,opt,name=undated,proto3" json:"undated,omitempty"`
+	WaitMs        int64   `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetTimer) Reset() {
@@ -655,6 +658,20 @@ func (x *SetTimer) GetEchoMs() uint64 {
 func (x *SetTimer) GetEchoUntilUnixMs() int64 {
 	if x != nil {
 		return x.EchoUntilUnixMs
+	}
+	return 0
+}
+
+func (x *SetTimer) GetUndated() *Uptime {
+	if x != nil {
+		return x.Undated
+	}
+	return nil
+}
+
+func (x *SetTimer) GetWaitMs() int64 {
+	if x != nil {
+		return x.WaitMs
 	}
 	return 0
 }
@@ -1371,12 +1388,14 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\x90\x01\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xea\x01\n" +
 	"\bSetTimer\x12&\n" +
 	"\x05timer\x18\x01 \x01(\v2\x10.tessel.v1.TimerR\x05timer\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
-	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\"7\n" +
+	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x125\n" +
+	"\aundated\x18\x03 \x01(\v2\x11.tessel.v1.UptimeB\b\xf8\xf3(\a\x80\xf4(\x01R\aundated\x12!\n" +
+	"\await_ms\x18\x04 \x01(\x03B\b\xf8\xf3(\a\x80\xf4(\x01R\x06waitMs\"7\n" +
 	"\n" +
 	"FiredTimer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
@@ -1472,11 +1491,12 @@ var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*RequestID)(nil),             // 17: tessel.v1.RequestID
 	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
 	(*Timer)(nil),                 // 19: tessel.v1.Timer
-	(*Release)(nil),               // 20: tessel.v1.Release
-	(*Settlement)(nil),            // 21: tessel.v1.Settlement
-	(*Acceptance)(nil),            // 22: tessel.v1.Acceptance
-	(*OutsideReport)(nil),         // 23: tessel.v1.OutsideReport
-	(*HandOver)(nil),              // 24: tessel.v1.HandOver
+	(*Uptime)(nil),                // 20: tessel.v1.Uptime
+	(*Release)(nil),               // 21: tessel.v1.Release
+	(*Settlement)(nil),            // 22: tessel.v1.Settlement
+	(*Acceptance)(nil),            // 23: tessel.v1.Acceptance
+	(*OutsideReport)(nil),         // 24: tessel.v1.OutsideReport
+	(*HandOver)(nil),              // 25: tessel.v1.HandOver
 }
 var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	2,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
@@ -1496,20 +1516,21 @@ var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	17, // 14: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
 	18, // 15: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
 	19, // 16: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
-	20, // 17: tessel.v1.Report.release:type_name -> tessel.v1.Release
-	21, // 18: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	22, // 19: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
-	23, // 20: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
-	7,  // 21: tessel.v1.Report.checked:type_name -> tessel.v1.Checked
-	18, // 22: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
-	21, // 23: tessel.v1.Checked.ending:type_name -> tessel.v1.Settlement
-	21, // 24: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	24, // 25: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	20, // 17: tessel.v1.SetTimer.undated:type_name -> tessel.v1.Uptime
+	21, // 18: tessel.v1.Report.release:type_name -> tessel.v1.Release
+	22, // 19: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
+	23, // 20: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
+	24, // 21: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
+	7,  // 22: tessel.v1.Report.checked:type_name -> tessel.v1.Checked
+	18, // 23: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
+	22, // 24: tessel.v1.Checked.ending:type_name -> tessel.v1.Settlement
+	22, // 25: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	25, // 26: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }

@@ -35,11 +35,39 @@ func (a *incarnation) onBoard() bool {
 
 // stepAlarm takes a step that only time calls for, or arranges a turn for the next.
 func (a *incarnation) stepAlarm() bool {
-	return a.view.Timed() && a.stepExpiry() || a.onBoard() && (a.stepDue() || a.stepCatchUp())
+	if a.view.Timed() && a.stepExpiry() {
+		return true
+	} else if !a.onBoard() {
+		return a.stepDating()
+	}
+	return a.stepDue() || a.stepCatchUp()
+}
+
+// stepDating sets a timer again that a tractor set with its time in doubt, once the time is known.
+func (a *incarnation) stepDating() bool {
+	set := a.view.UndatedTimer()
+	if p := a.table.host.provisional; set == nil || p != nil && p.Undated() != nil {
+		return false
+	}
+	f := a.draftTimely(alarm{subject: a.id, name: set.Timer.Name, setAt: set.SetAt})
+	a.draft.Date(set)
+	a.takeOff(f)
+	return true
+}
+
+// Age implements decide.Host.
+func (a *incarnation) Age(then *tesselv1.Uptime) (age time.Duration) {
+	if p := a.table.host.provisional; p != nil {
+		age, _ = p.Age(then)
+	}
+	return age
 }
 
 func (a *incarnation) stepDue() bool {
 	p, now := a.table.host.provisional, env.BoundsOf(a.table.host.clock)
+	if a.stepDating() { // After the reading, which a link may have moved on.
+		return true
+	}
 	next, due, found := a.nextAlarm(now)
 	if !found {
 		return false

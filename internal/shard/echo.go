@@ -74,6 +74,7 @@ func SetBy(entry *tesselv1.Entry, timer *tesselv1.Timer) *tesselv1.SetTimer {
 		wait := timer.Due.AsTime().UnixMilli() - entry.Time.AsTime().UnixMilli()
 		set.EchoMs, set.EchoUntilUnixMs = EchoIn(entry).after(wait).Fields()
 	}
+	MarkUndated(set, entry, entry.Undated)
 	return set
 }
 
@@ -177,7 +178,7 @@ func Ended(set *tesselv1.SetTimer, ruling *tesselv1.EchoEnding) *tesselv1.SetTim
 	if !EchoIn(set).spent() || !covers(ruling, set.SetAt) {
 		return nil
 	}
-	return &tesselv1.SetTimer{Timer: set.Timer, SetAt: set.SetAt}
+	return &tesselv1.SetTimer{Timer: set.Timer, SetAt: set.SetAt, Undated: set.Undated, WaitMs: set.WaitMs}
 }
 
 func harmlessEcho(c *tesselv1.Commitment) bool {

@@ -27,6 +27,16 @@ func (a *applying) date(moment *tesselv1.Uptime) (unixMS int64) {
 	return 0
 }
 
+// MarkUndated notes how long an entry meant a timer to wait from a moment, which may be nil.
+func MarkUndated(set *tesselv1.SetTimer, entry *tesselv1.Entry, moment *tesselv1.Uptime) {
+	if moment == nil || set.Timer.Due == nil {
+		return
+	}
+	if wait := set.Timer.Due.AsTime().UnixMilli() - entry.Time.AsTime().UnixMilli(); wait > 0 {
+		set.Undated, set.WaitMs = moment.CloneVT(), wait
+	}
+}
+
 // dateStep comes before the record that an undated step leaves is stored. Its outcome handler has run, so lateness is only flagged.
 func (s *commitmentStore) dateStep(d *draft, e *edit[commitment.Record]) {
 	if !s.follows(undatedStepsAreDated) || s.mirrors {

@@ -47,6 +47,8 @@ type Host interface {
 	InboxTime() time.Time
 	// SiteTime is the time by which deadlines pass, when the host's clock shows own.
 	SiteTime(own time.Time) time.Time
+	// Age is the time since a moment of this tractor's, or 0 if that is unknown.
+	Age(then *tesselv1.Uptime) time.Duration
 	// OutboxFull reports whether steps that send or claim must wait.
 	OutboxFull() bool
 	// HandlerFailed tells of a handler that failed.

@@ -195,7 +195,7 @@ func (d *Draft) add(out *kind.Output) {
 	entry.Messages = extend(entry.Messages, out.Messages)
 	entry.Timers = extend(entry.Timers, out.Timers)
 	for _, timer := range out.Timers {
-		d.view.putTimer(shard.HeldAs(entry, timer))
+		d.hold(timer)
 	}
 	for _, open := range out.Opens {
 		change := commitment.Promise(open.ID, open.Promise)

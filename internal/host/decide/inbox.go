@@ -92,6 +92,10 @@ func (d *Draft) timerFired(fired *tesselv1.FiredTimer, discard *tesselv1.Refusal
 	if set == nil || set.SetAt != fired.SetAt {
 		return
 	}
+	if set.Undated != nil && d.step.Entry.Takes != 0 && discard == nil { // The site's clock has come only to the early date.
+		d.Date(set)
+		return
+	}
 	d.view.dropTimer(fired.Name)
 	d.echo(shard.EchoIn(set))
 	timer := set.Timer

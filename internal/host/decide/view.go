@@ -47,6 +47,8 @@ type View struct {
 	owed       owed
 	timers     map[string]*tesselv1.SetTimer
 	timerBytes int
+	// undatedTimers spares other subjects a search for them.
+	undatedTimers int
 }
 
 // NewView starts from an image, for a run that holds the subject or, if it is
@@ -204,7 +206,9 @@ func (v *View) putTimer(set *tesselv1.SetTimer) {
 		v.timers = map[string]*tesselv1.SetTimer{}
 	}
 	v.timers[set.Timer.Name] = set
-	v.timerBytes += set.Timer.SizeVT()
+	if v.timerBytes += set.Timer.SizeVT(); set.Undated != nil {
+		v.undatedTimers++
+	}
 }
 
 func (v *View) endEcho(ruling *tesselv1.EchoEnding) {
@@ -222,5 +226,8 @@ func (v *View) endEcho(ruling *tesselv1.EchoEnding) {
 
 func (v *View) dropTimer(name string) {
 	v.timerBytes -= v.timers[name].GetTimer().SizeVT()
+	if v.timers[name].GetUndated() != nil {
+		v.undatedTimers--
+	}
 	delete(v.timers, name)
 }
