@@ -45,6 +45,9 @@ A load's first comparisons are within its budget, so a change that most subjects
 - **A compared snapshot should be replaced at once.** That leaves the next build a stretch of a few entries to compare.
 - **Equal states have equal bytes.** A `MarshalBinary` may range over a map. Go states that differ in bytes are decoded and compared.
 
+- **The folder's hash makes a list of late modules needless.** So that list was deleted. But a handler may `require` a tariff from outside the folder, and then a changed one left the build the same, and nothing was compared.
+  Inside the folder, only the end of a long journal was. Version 6 caught both, so the list is back, at the price of 280 lines. Refusing such a `require` would have stopped subjects of apps that follow the manual.
+
 ## Costs
 
 A cold load and its first step, on a real shard in memory, with a small state and three shared cores. Each cell has the range of three runs.

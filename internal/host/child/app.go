@@ -49,6 +49,7 @@ type App struct {
 	description *description
 	// files is a hash of what the app's code may come from.
 	files             uint64
+	late              lateFiles
 	kinds             []kind.Hosted
 	handlers, actions *keeper
 	// suspects runs the calls that may have killed the actions' child.
@@ -96,6 +97,7 @@ func (a *App) start() (err error) {
 	if err != nil {
 		return err
 	}
+	a.late.folder = filepath.Dir(resolved)
 	if a.files, err = hashApp(resolved, isModule(a.Path), a.DataDir); err != nil {
 		a.Log.Warn("the app's build is not known, so every other process's snapshots are checked", "error", err)
 		a.files = rand.Uint64()
@@ -157,9 +159,12 @@ var errChanged = errors.New("its code has changed since this host started")
 
 // spawn starts a child. Each must be like the first, since the site has been told what this host reads.
 func (a *App) spawn(role string, patience time.Duration) (*process, error) {
+	if a.late.changed.Load() {
+		return nil, errChanged
+	}
 	cmd, printed := a.command(), &output{log: a.Log.With("child", role)}
 	cmd.Stdout, cmd.Stderr = printed, printed
-	p, err := startProcess(a.tasks, cmd, patience)
+	p, err := startProcess(a.tasks, cmd, patience, &a.late)
 	switch {
 	case err != nil && len(printed.first) > 0:
 		return nil, fmt.Errorf("%w, and printed:\n%s", err, printed.first)

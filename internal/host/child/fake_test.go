@@ -51,6 +51,8 @@ func playApp() {
 		}
 	}
 	var payload string
+	self, _ := filepath.EvalSymlinks("app")
+	folder := filepath.Dir(self)
 	for {
 		var r request
 		if requests.Decode(&r) != nil {
@@ -66,7 +68,10 @@ func playApp() {
 		}
 		a := answer{ID: r.ID}
 		for _, e := range r.Events {
-			misbehave(e.Data)
+			if misbehave(e.Data); filepath.IsAbs(e.Data) {
+				path, _ := filepath.Rel(folder, e.Data)
+				a.Loaded = fileHashes{path: hashOfFile(e.Data)}
+			}
 		}
 		switch r.Op {
 		case opDecide:

@@ -38,6 +38,7 @@ var (
 type process struct {
 	pid         int
 	description description
+	late        *lateFiles
 	// kill ends it, and keeps the first cause that it is given.
 	kill context.CancelCauseFunc
 	// dead closes once it can do nothing more. diedAt, cause and suspect are set by then.
@@ -58,7 +59,7 @@ type process struct {
 }
 
 // startProcess returns once the child has described itself. It is killed when the tasks stop, or if it is silent for patience.
-func startProcess(tasks *syncx.Group, cmd *exec.Cmd, patience time.Duration) (*process, error) {
+func startProcess(tasks *syncx.Group, cmd *exec.Cmd, patience time.Duration, late *lateFiles) (*process, error) {
 	requests, in, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -69,7 +70,7 @@ func startProcess(tasks *syncx.Group, cmd *exec.Cmd, patience time.Duration) (*p
 	}
 	cmd.ExtraFiles = append([]*os.File{requests, answers}, cmd.ExtraFiles...)
 	cmd.SysProcAttr, cmd.WaitDelay = attributes(), time.Second
-	p, described := &process{in: in, dead: make(chan struct{}), open: map[uint64]chan *answer{}}, make(chan struct{})
+	p, described := &process{in: in, late: late, dead: make(chan struct{}), open: map[uint64]chan *answer{}}, make(chan struct{})
 	ctx, kill := context.WithCancelCause(tasks.Context())
 	p.kill = kill
 	run := func(context.Context) { p.run(ctx, cmd, out, described) }
@@ -129,7 +130,9 @@ func (p *process) read(out *os.File, described chan<- struct{}) error {
 		} else if err = json.Unmarshal(lines.Bytes(), &p.description); err == nil {
 			close(described)
 		}
-		if err != nil {
+		if errors.Is(err, errChanged) {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("wrote %.60q, which breaks the protocol: %w", lines.Bytes(), err)
 		}
 		p.heard.Store(true)
@@ -143,6 +146,9 @@ func (p *process) read(out *os.File, described chan<- struct{}) error {
 func (p *process) deliver(line []byte) error {
 	got := new(answer)
 	if err := json.Unmarshal(line, got); err != nil {
+		return err
+	}
+	if err := p.late.add(got.Loaded); err != nil {
 		return err
 	}
 	p.mu.Lock()

@@ -142,6 +142,8 @@ type answer struct {
 	State   string `json:"state"`
 	// Left is how many of the request's events State lacks, because the child has let other calls go first. It has then decided nothing.
 	Left int `json:"left"`
+	// Loaded has the files of code that are not in the build, and that this child has not named before.
+	Loaded fileHashes `json:"loaded"`
 	decision
 	// WantsLease is no answer yet: it asks whether the action may start.
 	WantsLease bool    `json:"wantsLease"`

@@ -23,6 +23,8 @@ type outline struct {
 	Events map[string]string `json:"events,omitempty"`
 	// Kind stands for the last two in a snapshot of version 6.
 	Kind string `json:"kind,omitempty"`
+	// Late is what the maker's children had loaded since their start. It may lie outside the app's folder.
+	Late fileHashes `json:"late,omitempty"`
 }
 
 func hashOf(value any, bytes int) string {
@@ -61,7 +63,11 @@ func (s *state) Snapshot() (uint32, []byte, error) {
 	if err := s.catchUp(); err != nil {
 		return 0, nil, err
 	}
-	return s.kind.definition.Version, append([]byte(s.text), s.kind.trailer...), nil
+	trailer, o := s.kind.trailer, s.kind.outline
+	if o.Late = s.kind.app.late.all(); o.Late != nil {
+		trailer = o.trailer()
+	}
+	return s.kind.definition.Version, append([]byte(s.text), trailer...), nil
 }
 
 // Restore upgrades no state: one version may have had several shapes, and an upgrade does not say which it reads.
@@ -69,6 +75,8 @@ func (k *childKind) Restore(version uint32, data []byte) (kind.State, error) {
 	text, made := readSnapshot(data)
 	if version != k.definition.Version || made.Initial != k.outline.Initial && made.Kind != k.outline.Kind {
 		return nil, errors.New("the snapshot was made by other code, with another version or initial state, or does not say by which")
+	} else if !k.app.late.adopt(made.Late) {
+		return nil, errors.New("the snapshot was made by other code: a module that was loaded late has changed")
 	}
 	return &state{kind: k, text: string(text)}, nil
 }

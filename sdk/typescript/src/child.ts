@@ -40,7 +40,7 @@ function serve(request: Request): void {
     case 'apply':
     case 'upgrade':
       protectBuiltins();
-      send(answerPure(find(kinds, 'kind', request.kind), request));
+      send({ ...answerPure(find(kinds, 'kind', request.kind), request), loaded: app.modules.late() });
       break;
     case 'do':
     case 'check':

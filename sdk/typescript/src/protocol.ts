@@ -86,6 +86,7 @@ export interface Answer extends Partial<Decided> {
   id: number;
   state?: string;
   left?: number;
+  loaded?: Record<string, string>;
   stopped?: string;
   wantsIds?: number;
   refusal?: { code: string; reason: string; unreadable?: boolean };
