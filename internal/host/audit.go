@@ -45,11 +45,7 @@ func (a audit) check(ctx context.Context, snapshot *tesselv1.Snapshot) (*tesselv
 	} else if found := h.auditor.recall(a.id, snapshot); found != nil {
 		return found, nil
 	}
-	before := uint64(beforeAll)
-	if snapshot.Position > kind.ShortJournal {
-		before = snapshot.Position
-	}
-	if err := r.fetch(ctx, before); err != nil {
+	if err := a.fetchStart(ctx, r, snapshot); err != nil {
 		return nil, err
 	}
 	found, err := a.compare(ctx, r, snapshot)
@@ -59,10 +55,22 @@ func (a audit) check(ctx context.Context, snapshot *tesselv1.Snapshot) (*tesselv
 	return found, err
 }
 
+// fetchStart gives a read the image of the snapshot before a long journal's, if that should lead to it, or else of the beginning.
+func (a audit) fetchStart(ctx context.Context, r *stateRead, snapshot *tesselv1.Snapshot) error {
+	if snapshot.Position > kind.ShortJournal {
+		if err := r.fetch(ctx, snapshot.Position); err != nil {
+			return err
+		} else if from := r.image.Snapshot; from == nil || from.Version != snapshot.Version || a.kind.lineage.precedes(from, snapshot) {
+			return nil
+		}
+	}
+	return r.fetch(ctx, beforeAll)
+}
+
 // compare replays from the snapshot of a read's image, or from the beginning.
 func (a audit) compare(ctx context.Context, r *stateRead, snapshot *tesselv1.Snapshot) (_ *tesselv1.Provenance, err error) {
 	l, from := a.kind.lineage, r.image.Snapshot
-	if snapshot.Position > kind.ShortJournal && !l.precedes(from, snapshot) {
+	if from != nil && from.Version != snapshot.Version { // An upgrade is the application's word.
 		return l.vouched(snapshot.Provenance, false), nil
 	}
 	if !a.onTrial {
@@ -112,10 +120,9 @@ func outdatedLike(snapshot *tesselv1.Snapshot) *tesselv1.Provenance {
 	return &tesselv1.Provenance{Generation: snapshot.GetProvenance().GetGeneration(), Outdated: true}
 }
 
-// precedes reports whether a replay from one snapshot, which may be nil, is short and should lead to another.
+// precedes reports whether a replay from one snapshot should lead to another.
 func (l *lineage) precedes(first, next *tesselv1.Snapshot) bool {
-	return first != nil && next.Position-first.Position <= 2*maxTailEntries && first.Version == next.Version &&
-		first.Provenance.GetGeneration() == next.Provenance.GetGeneration() && !l.outdated(l.of(first))
+	return first.Provenance.GetGeneration() == next.Provenance.GetGeneration() && !l.outdated(l.of(first))
 }
 
 func (a audit) noteDifference(snapshot *tesselv1.Snapshot) {
