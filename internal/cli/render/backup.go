@@ -52,7 +52,8 @@ func Backup(b *pb.BackupSummary) string {
 		s.add("epochs", fmt.Sprintf("go on above %d", b.EpochFloor))
 	}
 	if b.EpochFloor > 0 && len(b.DivergedShards) == 0 {
-		s.add("next", "start this server, and the site's others with empty data folders", "then see to: tessel commitment list --state in-doubt",
+		s.add("next", "start this server, and the site's others with empty data folders", "then let claims of keys go on: tessel loss close",
+			"then see to: tessel commitment list --state in-doubt",
 			"then see which timers start no actions until you rule: tessel subject end-echo --all")
 	}
 	return s.text()

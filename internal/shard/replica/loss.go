@@ -89,6 +89,11 @@ func (c *courier) rule(ctx context.Context, ruling *pb.LossRuling) (writtenOff [
 	if ruling.GetWriteOff() != nil {
 		return c.writeOff(ctx, ruling)
 	}
+	if ruling.GetClose() {
+		if err := c.reclaimUnsettled(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := c.recordRuling(ctx, ruling); err != nil {
 		return nil, err
 	}

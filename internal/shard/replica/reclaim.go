@@ -55,7 +55,7 @@ func (c *courier) sweep(ctx context.Context, id uint32) (whole bool) {
 	whole = true
 	for token := ""; ; {
 		next, err := "", context.Canceled
-		c.sweepTurns.take(ctx, c.Clock, func() { next, err = c.sweepPage(ctx, id, token, !whole) })
+		c.sweepTurns.take(ctx, c.Clock, func() { next, err = c.sweepPage(ctx, id, &tesselv1.ListCommitmentsRequest{PageToken: token}, !whole) })
 		if err != nil {
 			err = fmt.Errorf("the claims of keys in shard %d: %w", id, err)
 		}
@@ -73,8 +73,8 @@ func (c *courier) sweep(ctx context.Context, id uint32) (whole bool) {
 	}
 }
 
-func (c *courier) sweepPage(ctx context.Context, id uint32, token string, lost bool) (next string, _ error) {
-	answer, err := c.askShard(ctx, id, &pb.Query{Reader: true, PassesOverLost: lost, Query: &pb.Query_Commitments{Commitments: &tesselv1.ListCommitmentsRequest{PageToken: token}}})
+func (c *courier) sweepPage(ctx context.Context, id uint32, page *tesselv1.ListCommitmentsRequest, lost bool) (next string, _ error) {
+	answer, err := c.askShard(ctx, id, &pb.Query{Reader: true, PassesOverLost: lost, Query: &pb.Query_Commitments{Commitments: page}})
 	if err != nil {
 		return "", err
 	}

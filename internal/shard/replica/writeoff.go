@@ -23,6 +23,14 @@ type lostWork struct {
 	// Each has whether it is written off.
 	messages map[lostStretch]bool
 	recheck  *bool
+
+	// reclaimed is how far the claims of unsettled commitments have been repeated since files of keys were last written off.
+	reclaimed struct {
+		sync.Mutex
+		files  int
+		shards uint32
+		token  string
+	}
 }
 
 // lostStretch is a tesselv1.LostMessages.
@@ -133,6 +141,39 @@ func (c *courier) writeOff(ctx context.Context, ruling *pb.LossRuling) ([]*tesse
 	c.lost.writeOff(list)
 	c.gapsOpened.Ring()
 	return list, nil
+}
+
+// reclaimUnsettled comes before a closing. A file that was written off may have had keys which are granted, and which no outside system has seen yet.
+// If it runs out of time, the next closing goes on from there.
+func (c *courier) reclaimUnsettled(ctx context.Context) error {
+	loss, files := c.state.Loss(), 0
+	for _, lost := range loss.GetWrittenOff() {
+		if lost.GetKeysFile() != "" {
+			files++
+		}
+	}
+	if files == 0 || !loss.Open {
+		return nil
+	}
+	done := &c.lost.reclaimed
+	if !done.TryLock() {
+		return refusal.New(refusal.Unavailable, "another closing is under way")
+	}
+	defer done.Unlock()
+	if done.files != files {
+		done.files, done.shards, done.token = files, 0, ""
+	}
+	unsettled := []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT}
+	for int(done.shards) < len(c.claims) {
+		next, err := c.sweepPage(ctx, done.shards, &tesselv1.ListCommitmentsRequest{States: unsettled, PageToken: done.token}, true)
+		if err != nil {
+			return refusal.New(refusal.Unavailable, "the keys of unsettled commitments are not all claimed again yet, so repeat this: %s", refusal.From(err).Reason)
+		}
+		if done.token = next; next == "" {
+			done.shards++
+		}
+	}
+	return nil
 }
 
 // pastLostEntries is for a read that has met a lost segment. It returns the next entry if that can be read, and otherwise the last position of the lost stretch.

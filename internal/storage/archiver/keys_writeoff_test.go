@@ -1,12 +1,16 @@
 package archiver_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
@@ -80,14 +84,7 @@ func TestNoKeyIsGrantedBetweenAWriteOffAndTheImportOfItsKeys(t *testing.T) {
 	onKeyedSite(t, false, func(t *testing.T, s *keyedSite) {
 		s.Found()
 		s.useKeys()
-		servers := s.Servers()
-		s.Kill(servers...)
-		for _, server := range servers {
-			for _, info := range s.files(server, segment.Info.OfKeys) {
-				require.NoError(t, s.Disks[server].Remove("/data/segments/"+info.Name()))
-			}
-		}
-		s.Start(servers...)
+		s.loseKeyFiles(segment.Info.OfKeys)
 		used, err := s.claim(0)
 		require.NoError(t, err)
 		unused, err := s.claim(usedKeys)
@@ -104,4 +101,37 @@ func TestNoKeyIsGrantedBetweenAWriteOffAndTheImportOfItsKeys(t *testing.T) {
 		require.Equal(t, cancelled, s.await(used))
 		require.Equal(t, fulfilled, s.await(unused))
 	})
+}
+
+// No outside system has seen that key, so no operator could list it.
+func TestAWriteOffFreesNoKeyThatAnOpenCommitmentHolds(t *testing.T) {
+	longtest.Only(t)
+	onKeyedSite(t, false, func(t *testing.T, s *keyedSite) {
+		const held = 3 * usedKeys
+		s.Found()
+		request := nodetest.Append(subject(0), "")
+		booked := &tesselv1.Call{Target: "counter", Key: fmt.Sprint("key-", held), EarliestStart: timestamppb.New(time.Now().Add(time.Hour))}
+		request.Data = pb.Encode(&tesselv1.Append{Commitments: []*tesselv1.Call{booked}})
+		_, err := s.Client().Send(t.Context(), request)
+		require.NoError(t, err)
+		s.useKeys()
+		s.loseKeyFiles(segment.Info.OfKeys)
+		rival, err := s.claim(held)
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.CommitmentState_OPEN, s.await(rival))
+		require.NotEmpty(t, s.WriteOff("key-0").WrittenOff)
+		require.Equal(t, cancelled, s.await(rival))
+	})
+}
+
+// loseKeyFiles restarts the site without any copy of some.
+func (s *keyedSite) loseKeyFiles(match func(segment.Info) bool) {
+	servers := s.Servers()
+	s.Kill(servers...)
+	for _, server := range servers {
+		for _, info := range s.files(server, match) {
+			require.NoError(s.T, s.Disks[server].Remove("/data/segments/"+info.Name()))
+		}
+	}
+	s.Start(servers...)
 }
