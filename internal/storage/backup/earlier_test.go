@@ -1,6 +1,9 @@
 package backup_test
 
 import (
+	"context"
+	"errors"
+	"iter"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/pki/pkitest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
 )
 
 // elsewhere describes the same site on other machines, NAME1 and so on, whose servers have the yard's names.
@@ -90,5 +94,39 @@ func TestNoRestoreReplacesASiteWhoseBackupAdvances(t *testing.T) {
 		require.ErrorContains(t, restore(), "its continuous backup advances")
 		y.Kill(y.Servers()...)
 		require.NoError(t, restore(), "the refusal left the folder empty")
+	})
+}
+
+// unlistable fails each listing of points, as a bucket may whose folder is full of delete markers.
+type unlistable struct{ archive.Store }
+
+func (u unlistable) List(ctx context.Context, folder string) iter.Seq2[archive.Object, error] {
+	if !strings.HasSuffix(folder, "/points") {
+		return u.Store.List(ctx, folder)
+	}
+	return func(yield func(archive.Object, error) bool) {
+		yield(archive.Object{}, errors.New("the listing timed out"))
+	}
+}
+
+func TestANamedBackupReplacesItsSiteThoughNoneCanBeListed(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		objects := fault.NewArchive(1)
+		catalog := y.withArchive(objects, true)
+		y.found()
+		heir := y.elsewhere("heir", nil)
+		y.Net.CutBoth("heir1", fault.Anyone)
+		restore := func() error {
+			name, _ := openNewest(t, catalog)
+			broken := catalog
+			broken.Store = unlistable{objects}
+			from, err := broken.Open(t.Context(), name)
+			require.NoError(t, err)
+			defer from.Close()
+			return heir.TryRestoreFrom("heir1", from)
+		}
+		require.ErrorContains(t, restore(), "its continuous backup advances")
+		y.Kill(y.Servers()...)
+		require.NoError(t, restore())
 	})
 }

@@ -47,6 +47,9 @@ func (w *Watch) Advanced(ctx context.Context) (bool, error) {
 func (c Catalog) reach(ctx context.Context) (r reach, _ error) {
 	err := patiently(ctx, func() error {
 		found, err := c.survey(ctx, new(atomic.Int64))
+		if err != nil && !found.pointer.newest.taken.IsZero() { // A backup that is named must need no listing.
+			found.points, err = []point{found.pointer.newest}, nil
+		}
 		found.points = slices.DeleteFunc(found.points, func(p point) bool { return !p.series.continuous })
 		if err != nil || len(found.points) == 0 {
 			return err
