@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // billing is a kind whose subjects charge under chosen keys, and ask about them.
@@ -152,6 +153,27 @@ func TestSitesThatDisagreeOnAKeyHomeRunNoKeyOutsideIt(t *testing.T) {
 			require.EqualValues(t, 1, b.charges.Load())
 		})
 	}
+}
+
+func TestASiteThatRestartsAloneRemembersAnothersKeyHome(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "both sites ran the key")
+	synctest.Test(t, func(t *testing.T) {
+		b := newBilling()
+		sites, c := b.inTwoSites(t, map[string]string{"north": "north", "south": tessel.EachSite})
+		for _, subject := range []string{"north/bill/a", "south/bill/a"} {
+			_, _, err := b.bill.Send(t.Context(), c, subject, invoice)
+			require.NoError(t, err)
+		}
+		time.Sleep(5 * time.Second)
+		require.EqualValues(t, 1, b.charges.Load())
+		south := sites["south"].Servers()
+		sites["north"].Kill(sites["north"].Servers()...)
+		sites["south"].Kill(south...)
+		sites["south"].Start(south...)
+		time.Sleep(30 * time.Second)
+		require.EqualValues(t, 1, b.charges.Load(), "both sites ran the key")
+	})
 }
 
 func TestALookupFromAnotherSiteIsRefused(t *testing.T) {

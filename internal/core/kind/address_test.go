@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestALoopbackAddressIsAnotherSystemOnEachMachine(t *testing.T) {
@@ -31,4 +32,15 @@ func TestATargetKnowsTheAddressThatVersion6Recorded(t *testing.T) {
 	require.True(t, address.Has(address.Mark(6)))
 	require.True(t, address.Has(address.Mark(6)|1), "a tractor recorded it")
 	require.Zero(t, PerformerAddress("http://cranes.example").Mark(6), "version 6 would take it for a target's")
+}
+
+func TestALoopbackTargetOfFormat6IsAnotherSystemOnEachMachine(t *testing.T) {
+	knownbug.Expect(t, "another machine's system passes for it")
+	own := machine
+	t.Cleanup(func() { machine = own })
+	on := func(name string) Address {
+		machine = func() string { return name }
+		return TargetAddress("crane", "http://127.0.0.1:9000/lift")
+	}
+	require.False(t, on("s1").Has(on("tractor-1").Mark(6)), "another machine's system passes for it")
 }
