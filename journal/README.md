@@ -142,6 +142,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Rolling upgrades](rolling-upgrades.md): two versions in one site, until the finish.
 - [Three formats at once](three-formats.md): upgrading a site that never finished its last upgrade.
 - [Counts of cost](counts-of-cost.md): budgets that fail a change, with no timing.
+- [What version 7's fixes cost](what-version-7s-fixes-cost.md): the peak and time away, beside version 6.
 - [Links only to the last release](links-only-to-the-last-release.md): what became of sites and programs before version 6.
 - [What the fixes cost](what-the-fixes-cost.md): version 6 beside version 5.
 - [The work that was set aside](work-set-aside.md): where it is kept, and what was carried over.

@@ -429,3 +429,25 @@ In that hour an event of 200 bytes kept 361 bytes on each of three replicas. Tha
 
 Give a server 2 GiB of memory and two cores or more, and leave room on its disk for the shards of one that fails. Three servers of four cores carry a site's
 peak many times over, so it is the disks that set the number of servers.
+
+## Version 6 beside version 5
+
+Version 6 at commit 5dc3f1e3, or ab353f52 for the freeze, and version 5, in three runs each in turn. The command is `tessel bench --local --server-cores 4 --warmup 3s --seed 913`.
+[The journal](what-the-fixes-cost.md) has the runs between the two.
+
+| | Flags | Version 6 | Version 5 |
+| --- | --- | --- | --- |
+| Commitments, thousands a second | `--concurrency 16384 --duration 20s --action process` | 86, 90, 79 | 125, 131, 138 |
+| Their p99, ms | The same | 729, 897, 913 | 322, 283, 287 |
+| With keys, thousands a second | The same, and `--keys` | 54, 54, 45 | 71, 74, 65 |
+| Time away after a freeze, ms | `--rate 50000 --duration 8s --freeze-at 3s` | 77, 110, 111 | 67, 53, 58 |
+
+These were last measured on version 5, in three runs each, at commit b6e89bd; the rows with kills are at 4678621. The first two are of `tessel bench --local --server-cores 4 --warmup 2s --concurrency 16384`.
+
+| | Flags | Result |
+| --- | --- | --- |
+| Steps a second | `--duration 5s` | 508,000, 383,000, 457,000 |
+| CPU for each commitment, µs | `--duration 30s --action process` | 68, 84, 73 |
+| Time away over five freezes: median and worst, ms | `bench/failover` `--faults 5 --every 5s --warmup 2s` | 65, 83; 69, 104; 66, 79 |
+| Over six kills | `--fault kill --duration 30s --every 5s --warmup 2s` | 82, 120; 110, 157; 105, 134 |
+| Until the next action, after those kills | The same | 251, 353; 325, 376; 235, 364 |
