@@ -12,6 +12,8 @@
 
 **Wrong guess.** We first blamed retiring, which deletes a short journal's snapshots. Keeping them would not do: a retired subject's last 256 entries are in the archive too.
 
+**What stays.** The segments are still read in turn. With about 750 of them, four runs of four were still building the state after 39 s. Reading ahead was not tried.
+
 **Test.** `archiver.TestARetiredStateIsReadFromManySegmentsOfASlowArchive`.
 
 ## A large state on a slow link
