@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestATimerThatIsSetAfterARebootInALaneHasItsWholeWait(t *testing.T) {
@@ -96,7 +95,6 @@ func TestATimerThatIsSetAfterARebootInALaneHasItsWholeWait(t *testing.T) {
 }
 
 func TestAnEarliestStartThatIsSetAfterARebootInALaneHasItsWholeWait(t *testing.T) {
-	knownbug.Expect(t, "it started at the link")
 	var lifted atomic.Bool
 	k := tessel.Define[int]("hauler")
 	lift := tessel.Action(k, "lift", func(*tessel.Decision, int, tessel.Outcome[string]) {})
