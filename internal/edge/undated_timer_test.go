@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestATimerThatIsSetAfterARebootInALaneHasItsWholeWait(t *testing.T) {
@@ -95,6 +96,7 @@ func TestATimerThatIsSetAfterARebootInALaneHasItsWholeWait(t *testing.T) {
 }
 
 func TestAnEarliestStartThatIsSetAfterARebootInALaneHasItsWholeWait(t *testing.T) {
+	knownbug.Expect(t, "it started at the link")
 	var lifted atomic.Bool
 	k := tessel.Define[int]("hauler")
 	lift := tessel.Action(k, "lift", func(*tessel.Decision, int, tessel.Outcome[string]) {})

@@ -56,18 +56,19 @@ func (d *Draft) checkTerms(opens []kind.Open) *tesselv1.Refusal {
 	return nil
 }
 
-// checkTimeKnown keeps a handler from setting times that could all pass at the next link, unless it owes a halt.
-// A request is refused. Any other input is put off, but may set timers, which keep their waits.
+// checkTimeKnown keeps a request from setting times that could all pass at the next link.
+// Any other input was there before the tractor stopped, or follows from one, and may be what halts it.
 func (d *Draft) checkTimeKnown(out *kind.Output) *tesselv1.Refusal {
-	if d.undated == nil || slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.StartsOffline }) {
+	if d.undated == nil {
 		return nil
 	}
-	setsTimer := slices.ContainsFunc(out.Timers, func(t *tesselv1.Timer) bool { return t.Due != nil })
-	namesTime := slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Deadline != nil || commitment.Timed(o.Promise) })
-	if namesTime || setsTimer && d.decidesRequest() && d.step.Entry.Takes == 0 {
-		return ErrTimeInDoubt
+	namesTime := slices.ContainsFunc(out.Timers, func(t *tesselv1.Timer) bool { return t.Due != nil }) ||
+		slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Deadline != nil || commitment.Timed(o.Promise) })
+	halts := slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.StartsOffline })
+	if !namesTime || halts || !d.decidesRequest() || d.step.Entry.Takes != 0 {
+		return nil
 	}
-	return nil
+	return ErrTimeInDoubt
 }
 
 // ErrTimeInDoubt is that refusal. The request has left no trace.
