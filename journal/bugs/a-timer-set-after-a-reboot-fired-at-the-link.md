@@ -16,6 +16,6 @@ Version 6 did so after a stop of over 10 minutes. [Dating by uptime](../dating-b
 Other subjects pay a comparison for each turn.
 
 **What stays.** Before an upgrade is finished only the host's memory has the mark. A commitment's times cannot be set again, since a promise never changes, and the shard and each host judge them by the date.
-They need a change of a new sort that moves them, which has not been tried.
+[Putting their handler off](../times-set-after-a-reboot.md) held up halts. A change of a new sort that moves them has not been tried.
 
 **Tests.** `edge.TestATimerThatIsSetAfterARebootInALaneHasItsWholeWait`. `edge.TestAnEarliestStartThatIsSetAfterARebootInALaneHasItsWholeWait` is expected to fail.
