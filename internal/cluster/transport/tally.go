@@ -66,25 +66,11 @@ func (m *Mesh) checkTally(h *hello) error {
 	m.mu.RLock()
 	sent := m.countsFor(h.Name, h.came).Sent
 	m.mu.RUnlock()
-	accused := h.HeardOf == m.cfg.Boot && h.rank == Server && (h.Heard > sent || m.lostTime(h))
-	if (accused || m.unvouched(h)) && !m.wentBack.Swap(true) && m.cfg.WentBack != nil {
+	if h.rank == Server && h.HeardOf == m.cfg.Boot && (h.Heard > sent || m.lostTime(h)) && !m.wentBack.Swap(true) && m.cfg.WentBack != nil {
 		m.cfg.WentBack(ErrWentBack)
 	}
 	if m.wentBack.Load() {
 		return fmt.Errorf("%w: %w", errRefused, ErrWentBack)
 	}
 	return nil
-}
-
-// unvouched reports whether a server that has restarted is all that this process has to go by. It may wait.
-// Such a server remembers nothing, so only a link that is still alive rules out a rollback.
-func (m *Mesh) unvouched(h *hello) bool {
-	if h.rank != Server || h.Purpose != forLink || h.HeardOf == m.cfg.Boot || m.cfg.WentBack == nil {
-		return false
-	}
-	m.mu.RLock()
-	t := m.tallies[h.Name]
-	restarted := t != nil && t.boot != h.Boot
-	m.mu.RUnlock()
-	return restarted && (m.cfg.Survivor == nil || !m.cfg.Survivor()) && !m.keepsLinkFrom(h.came)
 }
