@@ -64,7 +64,7 @@ func (h *Host) elsewhere(c *tesselv1.Commitment, system *kind.System) string {
 		return unknownSystem
 	case system.AnotherNamedAt6(c.SentTo):
 		return otherAddress
-	case c.SentTo == 0, system.NamedAt6(c.SentTo), system.Call.Has(sent), system.Former.Has(sent):
+	case c.SentTo == 0, system.NamedAt6(c.SentTo), system.Call.Has(sent), system.Former.Had(sent):
 		return ""
 	default:
 		return otherAddress
@@ -115,7 +115,7 @@ func (at *attempt) lateRepeat() error {
 func checkedElsewhere(c *tesselv1.Commitment, system *kind.System) bool {
 	sent, check := uint32(c.SentTo), uint32(c.SentTo>>32)
 	byAddress := c.System == "" && sent != 0 && !system.NamedAt6(c.SentTo) && system.Check != kind.Address{}
-	return byAddress && !system.Former.Has(sent) && !system.Check.Has(check) && !system.Former.Has(check)
+	return byAddress && !system.Former.Had(sent) && !system.Check.Has(check) && !system.Former.Had(check)
 }
 
 // weighCheck takes no other system's word that a call never ran. That it was done holds from anyone who was asked, since no two calls share a key.

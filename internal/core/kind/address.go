@@ -30,7 +30,7 @@ func TargetAddress(target, text string) Address {
 		return Address{}
 	}
 	address := addressOf(target, to)
-	address.markAt6 = markOf(address.hash)
+	address.markAt6 = address.mark
 	return address
 }
 
@@ -96,6 +96,10 @@ func (a Address) Mark(format uint32) uint32 {
 
 // Has reports whether a release that recorded a mark was for this address.
 func (a Address) Has(mark uint32) bool {
-	mark &^= 1
-	return mark != 0 && (mark == a.mark || mark == a.markAt6)
+	return a.mark != 0 && mark&^1 == a.mark
+}
+
+// Had is Has for an address that an operator vouches for. It also takes version 6's mark of a loopback URL, which names no machine.
+func (a Address) Had(mark uint32) bool {
+	return a.Has(mark) || a.markAt6 != 0 && mark&^1 == markOf(a.hash)
 }

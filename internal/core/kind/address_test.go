@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/core/version"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestALoopbackAddressIsAnotherSystemOnEachMachine(t *testing.T) {
@@ -35,7 +34,6 @@ func TestATargetKnowsTheAddressThatVersion6Recorded(t *testing.T) {
 }
 
 func TestALoopbackTargetOfFormat6IsAnotherSystemOnEachMachine(t *testing.T) {
-	knownbug.Expect(t, "another machine's system passes for it")
 	own := machine
 	t.Cleanup(func() { machine = own })
 	on := func(name string) Address {
@@ -43,4 +41,18 @@ func TestALoopbackTargetOfFormat6IsAnotherSystemOnEachMachine(t *testing.T) {
 		return TargetAddress("crane", "http://127.0.0.1:9000/lift")
 	}
 	require.False(t, on("s1").Has(on("tractor-1").Mark(6)), "another machine's system passes for it")
+	require.False(t, on("s1").Had(on("tractor-1").Mark(6)))
+	require.True(t, on("s1").Has(on("s1").Mark(6)))
+}
+
+func TestVersion6sMarkOfALoopbackTargetCountsOnlyOnAnOperatorsWord(t *testing.T) {
+	for text, shared := range map[string]bool{"http://127.0.0.1:9000/lift": false, "http://cranes.example/lift": true} {
+		address := TargetAddress("crane", text)
+		for _, recorded := range []uint32{markOf(address.hash), markOf(address.hash) | 1} {
+			require.Equal(t, shared, address.Has(recorded), text)
+			require.True(t, address.Had(recorded), text)
+			require.False(t, TargetAddress("crane", text+"s").Had(recorded), text)
+		}
+	}
+	require.False(t, Address{}.Had(0))
 }
