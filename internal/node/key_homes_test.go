@@ -17,7 +17,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // billing is a kind whose subjects charge under chosen keys, and ask about them.
@@ -157,22 +156,63 @@ func TestSitesThatDisagreeOnAKeyHomeRunNoKeyOutsideIt(t *testing.T) {
 
 func TestASiteThatRestartsAloneRemembersAnothersKeyHome(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "both sites ran the key")
 	synctest.Test(t, func(t *testing.T) {
 		b := newBilling()
-		sites, c := b.inTwoSites(t, map[string]string{"north": "north", "south": tessel.EachSite})
-		for _, subject := range []string{"north/bill/a", "south/bill/a"} {
-			_, _, err := b.bill.Send(t.Context(), c, subject, invoice)
-			require.NoError(t, err)
-		}
-		time.Sleep(5 * time.Second)
-		require.EqualValues(t, 1, b.charges.Load())
+		sites, _ := b.heldInTheSouth(t)
 		south := sites["south"].Servers()
 		sites["north"].Kill(sites["north"].Servers()...)
 		sites["south"].Kill(south...)
 		sites["south"].Start(south...)
 		time.Sleep(30 * time.Second)
 		require.EqualValues(t, 1, b.charges.Load(), "both sites ran the key")
+	})
+}
+
+// heldInTheSouth has north run the key at home, and south wait with it.
+func (b *billing) heldInTheSouth(t *testing.T) (map[string]*nodetest.Site, map[string]string) {
+	homes := map[string]string{"north": "north", "south": tessel.EachSite}
+	sites, c := b.inTwoSites(t, homes)
+	for _, subject := range []string{"north/bill/a", "south/bill/a"} {
+		_, _, err := b.bill.Send(t.Context(), c, subject, invoice)
+		require.NoError(t, err)
+	}
+	time.Sleep(5 * time.Second)
+	require.EqualValues(t, 1, b.charges.Load())
+	return sites, homes
+}
+
+func TestAKeyHomeOutlastsTheAbsenceOfTheHostsThatNameIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBilling()
+		sites, _ := b.heldInTheSouth(t)
+		north := sites["north"]
+		north.Kill("north-worker")
+		time.Sleep(15 * time.Second)
+		require.EqualValues(t, 1, b.charges.Load(), "both sites ran the key")
+		servers := north.Servers()
+		north.Kill(servers...)
+		north.Start(servers...)
+		time.Sleep(15 * time.Second)
+		require.EqualValues(t, 1, b.charges.Load(), "both sites ran the key")
+	})
+}
+
+func TestARememberedKeyHomeEndsWhenItsSiteWithdrawsIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBilling()
+		sites, homes := b.heldInTheSouth(t)
+		north, south := sites["north"].Servers(), sites["south"].Servers()
+		sites["north"].Kill(north...)
+		sites["south"].Kill(south...)
+		sites["south"].Start(south...)
+		time.Sleep(15 * time.Second)
+		require.EqualValues(t, 1, b.charges.Load())
+		homes["north"] = tessel.EachSite
+		sites["north"].Start(north...)
+		time.Sleep(30 * time.Second)
+		require.EqualValues(t, 2, b.charges.Load(), "the key is now each site's own")
 	})
 }
 

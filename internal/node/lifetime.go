@@ -157,9 +157,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 		presence.Kinds = append(presence.Kinds, hosted.Kind.Name())
 	}
 	presence.Targets, presence.KeyHomes = membership.Places(cfg.Kinds), membership.KeyHomes(cfg.Kinds)
-	if len(n.otherSites()) > 0 {
-		presence.KeyRules = &pb.KeyRules{SeveralSites: true}
-	}
+	presence.KeyRules = cmp.Or(presence.KeyRules, n.keyRules(nil))
 	presence.Actions = actionNames(cfg.Kinds)
 	presence.Code = kind.Describe(cfg.Kinds)
 	presence.Code.Version = cmp.Or(cfg.SaysVersion, presence.Code.Version)

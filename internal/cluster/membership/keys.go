@@ -2,6 +2,7 @@ package membership
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -20,6 +21,17 @@ func KeyHomes(kinds []kind.Hosted) map[string]string {
 		}
 	}
 	return homes
+}
+
+// Performs reports whether a host of this site itself is heard that has the action, or calls the system, of one of kind.System.KeyNames.
+func (v *View) Performs(name string) bool {
+	system := kind.System{Name: name}.Place()
+	for _, member := range v.Heard {
+		if !member.Guest && (slices.Contains(member.Actions, name) || slices.Contains(slices.Collect(maps.Values(member.Targets)), system)) {
+			return true
+		}
+	}
+	return false
 }
 
 // KeyRules joins what the servers say. It never changes, and may be nil.

@@ -76,6 +76,97 @@ func (x *KeyRules) GetForeignHomes() map[string]string {
 	return nil
 }
 
+// KeyHomes is what a server remembers of the homes that sites have named, its own included.
+type KeyHomes struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Sites         map[string]*SiteKeyHomes `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyHomes) Reset() {
+	*x = KeyHomes{}
+	mi := &file_tessel_cluster_key_rules_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyHomes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyHomes) ProtoMessage() {}
+
+func (x *KeyHomes) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_key_rules_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyHomes.ProtoReflect.Descriptor instead.
+func (*KeyHomes) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_key_rules_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyHomes) GetSites() map[string]*SiteKeyHomes {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+// SiteKeyHomes is what one site last said.
+type SiteKeyHomes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each KIND/ACTION or system: a site, or "each" once that was withdrawn.
+	Homes         map[string]string `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteKeyHomes) Reset() {
+	*x = SiteKeyHomes{}
+	mi := &file_tessel_cluster_key_rules_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteKeyHomes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteKeyHomes) ProtoMessage() {}
+
+func (x *SiteKeyHomes) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_key_rules_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteKeyHomes.ProtoReflect.Descriptor instead.
+func (*SiteKeyHomes) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_key_rules_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SiteKeyHomes) GetHomes() map[string]string {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
+}
+
 var File_tessel_cluster_key_rules_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_key_rules_proto_rawDesc = "" +
@@ -85,6 +176,18 @@ const file_tessel_cluster_key_rules_proto_rawDesc = "" +
 	"\rseveral_sites\x18\x01 \x01(\bR\fseveralSites\x12O\n" +
 	"\rforeign_homes\x18\x02 \x03(\v2*.tessel.cluster.KeyRules.ForeignHomesEntryR\fforeignHomes\x1a?\n" +
 	"\x11ForeignHomesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01:\x04\xf8\xf3(\a\"\xa3\x01\n" +
+	"\bKeyHomes\x129\n" +
+	"\x05sites\x18\x01 \x03(\v2#.tessel.cluster.KeyHomes.SitesEntryR\x05sites\x1aV\n" +
+	"\n" +
+	"SitesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.SiteKeyHomesR\x05value:\x028\x01:\x04\xf8\xf3(\a\"\x8d\x01\n" +
+	"\fSiteKeyHomes\x12=\n" +
+	"\x05homes\x18\x01 \x03(\v2'.tessel.cluster.SiteKeyHomes.HomesEntryR\x05homes\x1a8\n" +
+	"\n" +
+	"HomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01:\x04\xf8\xf3(\aB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
@@ -100,18 +203,25 @@ func file_tessel_cluster_key_rules_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_key_rules_proto_rawDescData
 }
 
-var file_tessel_cluster_key_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tessel_cluster_key_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tessel_cluster_key_rules_proto_goTypes = []any{
-	(*KeyRules)(nil), // 0: tessel.cluster.KeyRules
-	nil,              // 1: tessel.cluster.KeyRules.ForeignHomesEntry
+	(*KeyRules)(nil),     // 0: tessel.cluster.KeyRules
+	(*KeyHomes)(nil),     // 1: tessel.cluster.KeyHomes
+	(*SiteKeyHomes)(nil), // 2: tessel.cluster.SiteKeyHomes
+	nil,                  // 3: tessel.cluster.KeyRules.ForeignHomesEntry
+	nil,                  // 4: tessel.cluster.KeyHomes.SitesEntry
+	nil,                  // 5: tessel.cluster.SiteKeyHomes.HomesEntry
 }
 var file_tessel_cluster_key_rules_proto_depIdxs = []int32{
-	1, // 0: tessel.cluster.KeyRules.foreign_homes:type_name -> tessel.cluster.KeyRules.ForeignHomesEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: tessel.cluster.KeyRules.foreign_homes:type_name -> tessel.cluster.KeyRules.ForeignHomesEntry
+	4, // 1: tessel.cluster.KeyHomes.sites:type_name -> tessel.cluster.KeyHomes.SitesEntry
+	5, // 2: tessel.cluster.SiteKeyHomes.homes:type_name -> tessel.cluster.SiteKeyHomes.HomesEntry
+	2, // 3: tessel.cluster.KeyHomes.SitesEntry.value:type_name -> tessel.cluster.SiteKeyHomes
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_key_rules_proto_init() }
@@ -125,7 +235,7 @@ func file_tessel_cluster_key_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_key_rules_proto_rawDesc), len(file_tessel_cluster_key_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

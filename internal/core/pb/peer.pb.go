@@ -115,7 +115,7 @@ type Presence struct {
 	Dormant bool `protobuf:"varint,433,opt,name=dormant,proto3" json:"dormant,omitempty"`
 	// A hash of the system of each target of the built-in kind, and of each other action as KIND/ACTION.
 	Targets map[string]uint64 `protobuf:"bytes,275,rep,name=targets,proto3" json:"targets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The site that has the chosen keys of each KIND/ACTION or system, unless each has its own. A guest speaks for all its site's hosts.
+	// The site that has the chosen keys of each KIND/ACTION or system, unless each has its own. A guest speaks for all its site's hosts, and says "each" of a home that they have withdrawn.
 	KeyHomes map[string]string `protobuf:"bytes,710,rep,name=key_homes,json=keyHomes,proto3" json:"key_homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// From a server.
 	KeyRules *KeyRules `protobuf:"bytes,711,opt,name=key_rules,json=keyRules,proto3" json:"key_rules,omitempty"`
