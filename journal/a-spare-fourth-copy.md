@@ -25,9 +25,25 @@ My next version wanted a spare under every membership in force. But a leader soo
 - On a larger site, a power cut that leaves two servers dead stops every group that has either. Before, it stopped those that had both.
 - A site of six with three dead stops the groups that would have saved on three.
 
-**Left.** Servers go by their own site maps. If a site gains or loses its spares just as two servers are cut off, a leader can save on three while the rest believe that it needs four. The rule would have to be in each group's membership to close that. `multiraft.TestAnEntryOutlastsAPowerCutAndTwoOldDisksThoughItsLeaderKnewOfNoSpare` is expected to fail.
+**Left.** Servers go by their own site maps. If a site gains or loses its spares just as two servers are cut off, a leader can save on three while the rest believe that it needs four. `multiraft.TestAnEntryOutlastsAPowerCutAndTwoOldDisksThoughItsLeaderKnewOfNoSpare` is expected to fail.
 A second map, made once every server has the first, could let restarts trust the spares only then. It was not built: a server that returns on an old disk has the earlier map again, and may lead with it.
 Until an upgrade is finished, leaders use no spares and a power cut needs four of five, as in version 6.
+
+**The rule in the membership.** The commit "Record in each group's membership whether it has spares" tried that, and was reverted. A leader proposes a flag whenever its map disagrees with the membership.
+Saves and restarts go by the flag alone, and the change must be on four servers, in either direction.
+
+It ended the loss in the test above, and in its mirror image, where only the leader knows that the spare has left. The engine's other tests passed. I expected it to break the abandonment of three of six, which it did not. It failed elsewhere:
+
+| A site that has just lost its spares | Today | With the flag |
+| --- | --- | --- |
+| The sixth server is removed and stopped, and a shard's two witnesses die at once. | Saves, in 5 runs of 5 | Saved nothing in 20 s, in 5 runs of 5 |
+| In the engine alone: three of six are dead, and the maps of the rest say that there are no spares. | Goes by its map, and needs three | Saves nothing |
+
+Both tests are in that commit. Giving up the spares takes a fourth server, and by then the map has let the only one go. So two faults would stop a site that is promised to outlast them, to prevent a loss that takes six.
+The flag also needs a new form of membership on disk, and a change in every group when a site grows or finishes its upgrade.
+
+I found no two runs that cannot be told apart, so this is a bug and no limit. What is untried is to reverse the order: the map first asks the groups to give up their spares, and lets the server go only once all have.
+A change of rooms would need the same, the status would have to wait for the flag, and `spec/thin.pml` has no changes of membership yet.
 
 **Tests.** `multiraft.TestAnEntryThatThreeServersSavedOutlastsAPowerCutAndTwoOldDisks`, `multiraft.TestASiteWithASpareComesBackFromAPowerCutWithoutAnyOneServer` and `multiraft.TestRandomFaultsWithASpare`.
 Four tests of whole sites and one scenario demanded that five come back without one, and now have six servers. Five more, about power cuts during repairs of a site of five, and the engine's older tests, run by the rule of an unfinished site.

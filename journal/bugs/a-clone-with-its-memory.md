@@ -33,7 +33,20 @@ They outlast its restart, and Raft takes them for the saved ones (`BUG_KEEPS_OWN
 | Attempt | Why |
 | --- | --- |
 | A restarted replica tells the leader its floor, and one whose log is shorter in its own term has gone back. | Modelled. The leader may have appended as many entries as it forgot, or the term may have moved on. |
-| A process that meets only restarted servers restarts too. | A sole survivor would restart at the first new server, and then wait for an operator. |
+| A process that meets only restarted servers restarts too. | A sole survivor would restart at the first new server, and then wait for an operator. With that one exempt it was built: see below. |
 | Compare its uptime with the restarted server's wall clock. | One that boots with its clock a few seconds ahead would do the same to the other of two survivors. |
+
+The commit "Restart a server that has only restarted ones to vouch for it" made that test pass, and was reverted. A process that met a new lifetime of a server that it knew restarted, unless it had kept a link or was a sole survivor. Two tests in that commit show the price:
+
+- A restarted server was linked after 703 ms of simulated time, since each peer first made sure that one of its old links was alive. A challenge on that link could cut this to a round trip.
+- A sound server that had outlived the other two restarted when the first came back. So a site gives up the one memory that vouches for its disks, just when it needs it.
+
+No hello can avoid the second, since these two runs look the same to `a` and `c`:
+
+1. `b` dies and `c` loses power. `c` boots with its clock a second ahead.
+2. At that moment `a` has its snapshot taken, and `c` loses power. `a` and `b` save steps for a second. `b` dies, `a` is rolled back, and `c` boots with the right time.
+
+`a` has the same memory in both, and `c` the same disk and clocks. So it would not help for `c` to keep stamps on its disk, though that would catch a restart with no reboot.
+This shows that the rollback cannot be noticed then, and not that steps must be lost: `b`'s log still differs. To compare the contents of entries when a restarted replica answers is untried.
 
 A hypervisor that moves the guest's uptime on makes a rollback look just like a freeze. A server that is restarted in a clone still vouches for the original: its machine shows just what a restart in place does. Never to vouch would cost every restart a lease.
