@@ -204,8 +204,11 @@ func TestARoomThatRestartsWaitsForTheOneThatWentWithItAndSaysSo(t *testing.T) {
 				rooms := s.awaitWarning("shards 0-5 cannot save until the room a returns or is abandoned, since replicas have restarted without it").Rooms
 				require.Len(t, rooms[0].WouldStop, nodetest.Shards)
 				require.Empty(t, slices.Concat(rooms[1].AwaitedBy, rooms[2].AwaitedBy))
-				end(s)
-				load.Verify()
+				if end(s); name == "returns" {
+					load.Verify()
+				} else {
+					load.VerifyAcrossALoss()
+				}
 			})
 		})
 	}

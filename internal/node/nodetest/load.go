@@ -49,8 +49,13 @@ type Load struct {
 
 	mu       sync.Mutex
 	saved    map[string]map[uint64]string
-	failures []error
+	failures []failure
 	longest  time.Duration
+}
+
+type failure struct {
+	subject, event string
+	err            error
 }
 
 // StartLoad sends each of count subjects a request every so often, and retries it for minutes.
@@ -79,11 +84,35 @@ func (l *Load) send(subject, event string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil {
-		l.failures = append(l.failures, fmt.Errorf("%s of %s: %w", event, subject, err))
+		l.failures = append(l.failures, failure{subject, event, err})
 		return
 	}
 	l.saved[subject][receipt.Position] += event
 	l.longest = max(l.longest, time.Since(began))
+}
+
+func (f failure) String() string { return fmt.Sprintf("%s of %s: %v", f.event, f.subject, f.err) }
+
+// VerifyAcrossALoss is Verify after one abandonment that may have lost steps. Each subject's request that was
+// under way then may be refused as superseded. Its journal has that request once or not at all, and all the later ones.
+func (l *Load) VerifyAcrossALoss() {
+	l.t.Helper()
+	time.Sleep(5 * time.Second) // So that there are later ones.
+	l.tasks.Stop()
+	superseded := map[string]bool{}
+	for _, f := range l.failures {
+		require.ErrorContains(l.t, f.err, "superseded: servers were abandoned", f)
+		require.False(l.t, superseded[f.subject], "a second request was refused: %v", f)
+		superseded[f.subject] = true
+		for position, event := range Events(l.t, l.client, f.subject) {
+			if event == f.event {
+				l.saved[f.subject][position] = event
+				break
+			}
+		}
+	}
+	l.failures = nil
+	l.Verify()
 }
 
 // Verify stops the load, and checks that every request was saved and that the
