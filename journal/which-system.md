@@ -22,7 +22,7 @@ A key that nobody has claimed yet is closed only where it was asked about.
 
 **Repeats end.** A deduplicated action must declare how long its system remembers keys, and its first release records a lower bound of the time. Repeats, and belief in `closed`, end at half of the window, by an upper bound. Half needs no second setting for timeouts and clocks. There is no default: any would be a guess at another's table.
 
-**An unfinished upgrade.** At first a release of format 6 recorded nothing of a performer. A seeded day finished its upgrade during a doubt, which then stayed for good. Such a release now has a hash of the id or address in the half of `sent_to` that is for checks, as an odd number, which a server of version 6 takes for a tractor's and passes over. A tractor of version 6 believes no `closed` of it.
+**An unfinished upgrade.** At first a release of format 6 recorded nothing of a performer. A seeded day finished its upgrade during a doubt, which then stayed for good. Such a release now has a hash of the id or address in the half of `sent_to` that is for checks, as an odd number, which a server of version 6 takes for a tractor's and passes over. A tractor's performer writes [an even one](bugs/a-tractor-that-went-back-kept-its-doubt.md).
 
 **Cost.** A commitment grew from 288 to 312 bytes in memory, which is the size class of 320. Putting the id's hash into `sent_to` would have spared 16 of them, but would show an operator no name, and the time would not have fitted anyway.
 Version 6 kept no released commitment of a target in memory, since `unwrittenRecord.copyFrom` lacked `sent_to`. It has all four fields now, and a test says so.

@@ -32,7 +32,7 @@ func (a *incarnation) Address(promise *tesselv1.Promise, change *commitment.Chan
 	}
 	system := &action.system
 	if promise.Repeat != tesselv1.Repeat_HARMLESS {
-		change.SentTo = system.SentTo(format)
+		change.SentTo = system.SentTo(format, a.onBoard())
 	}
 	if format < commitment.NamesSystems {
 		return

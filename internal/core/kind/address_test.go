@@ -56,3 +56,16 @@ func TestVersion6sMarkOfALoopbackTargetCountsOnlyOnAnOperatorsWord(t *testing.T)
 	}
 	require.False(t, Address{}.Had(0))
 }
+
+func TestAPerformersMarkIsOneThatVersion6PassesOverOnTheSameClassOfHost(t *testing.T) {
+	named, addressed := System{Name: "crane"}, System{Call: PerformerAddress("https://crane.example")}
+	for _, onTractor := range []bool{false, true} {
+		for system, other := range map[System]System{named: addressed, addressed: named} {
+			sentTo := system.SentTo(6, onTractor)
+			require.Zero(t, uint32(sentTo))
+			require.Equal(t, !onTractor, sentTo>>32&1 == 1, "version 6 heeds odd marks on a tractor, and even ones on a server")
+			require.True(t, system.NamedAt6(sentTo) && !system.AnotherNamedAt6(sentTo))
+			require.True(t, other.AnotherNamedAt6(sentTo) && !other.NamedAt6(sentTo))
+		}
+	}
+}

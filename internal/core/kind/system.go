@@ -26,28 +26,34 @@ type System struct {
 const EachSite = "each"
 
 // SentTo is what a release of a format records of the system's addresses: that of its calls in the lower half, and that of its checks in the upper.
-// Format 6 has no field for a name, and version 6 knows no performer's address. So either goes in the upper half as an odd number, which its servers pass over.
-func (s System) SentTo(format uint32) uint64 {
+// Format 6 has no field for a name, and version 6 knows no performer's address. So either goes in the upper half, with the lowest bit of the other class of host:
+// a server of version 6 passes over odd marks, and a tractor over even ones. A target's is always odd, which tells it from an address.
+func (s System) SentTo(format uint32, onTractor bool) uint64 {
 	call, check := s.Call.Mark(format), s.Check.Mark(format)
+	var odd uint32
+	if call != 0 || !onTractor {
+		odd = 1
+	}
 	switch {
 	case format >= commitment.NamesSystems:
 	case s.Name != "":
-		check = s.nameMark() | 1
+		check = s.nameMark() | odd
 	case call == 0 && s.Known():
-		check = s.Call.mark | 1
+		check = s.Call.mark | odd
 	}
 	return uint64(check)<<32 | uint64(call)
 }
 
 // NamedAt6 reports whether a release of format 6 recorded this system in that way.
 func (s System) NamedAt6(sentTo uint64) bool {
-	check := uint32(sentTo >> 32)
-	return s.Name != "" && check == s.nameMark()|1 || uint32(sentTo) == 0 && s.Call.Has(check)
+	call, check := uint32(sentTo), uint32(sentTo>>32)
+	return s.Name != "" && (check == s.nameMark()|1 || call == 0 && check == s.nameMark()) || call == 0 && s.Call.Has(check)
 }
 
 // AnotherNamedAt6 reports whether it recorded some other system in that way. A tractor of version 6 makes the lower half odd too.
 func (s System) AnotherNamedAt6(sentTo uint64) bool {
-	return sentTo>>32&1 == 1 && sentTo&1 == 0 && !s.NamedAt6(sentTo)
+	call, check := uint32(sentTo), uint32(sentTo>>32)
+	return (check&1 == 1 && call&1 == 0 || call == 0 && check != 0) && !s.NamedAt6(sentTo)
 }
 
 func (s System) nameMark() uint32 { return markOf(s.Place()) }
