@@ -47,20 +47,23 @@ type Load struct {
 	client *client.Client
 	tasks  *syncx.Group
 
-	mu       sync.Mutex
-	saved    map[string]map[uint64]string
-	failures []failure
-	longest  time.Duration
+	mu    sync.Mutex
+	saved map[string]map[uint64]string
+	// lastSaved is when each subject's latest saved request was first sent.
+	lastSaved map[string]time.Time
+	failures  []failure
+	longest   time.Duration
 }
 
 type failure struct {
 	subject, event string
+	began          time.Time
 	err            error
 }
 
 // StartLoad sends each of count subjects a request every so often, and retries it for minutes.
 func (s *Site) StartLoad(count int, every time.Duration) *Load {
-	l := &Load{t: s.T, client: s.Client(), tasks: syncx.NewGroup(), saved: map[string]map[uint64]string{}}
+	l := &Load{t: s.T, client: s.Client(), tasks: syncx.NewGroup(), saved: map[string]map[uint64]string{}, lastSaved: map[string]time.Time{}}
 	s.T.Cleanup(l.tasks.Stop)
 	for i := range count {
 		subject := fmt.Sprintf("%s/log/%d", s.Name, i)
@@ -84,25 +87,29 @@ func (l *Load) send(subject, event string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil {
-		l.failures = append(l.failures, failure{subject, event, err})
+		l.failures = append(l.failures, failure{subject, event, began, err})
 		return
 	}
 	l.saved[subject][receipt.Position] += event
+	l.lastSaved[subject] = began
 	l.longest = max(l.longest, time.Since(began))
 }
 
 func (f failure) String() string { return fmt.Sprintf("%s of %s: %v", f.event, f.subject, f.err) }
 
-// VerifyAcrossALoss is Verify after one abandonment that may have lost steps. Each subject's request that was
+// VerifyAcrossALoss is Verify just after one abandonment that may have lost steps. Each subject's request that was
 // under way then may be refused as superseded. Its journal has that request once or not at all, and all the later ones.
 func (l *Load) VerifyAcrossALoss() {
 	l.t.Helper()
+	accepted := time.Now()
 	time.Sleep(5 * time.Second) // So that there are later ones.
 	l.tasks.Stop()
 	superseded := map[string]bool{}
 	for _, f := range l.failures {
 		require.ErrorContains(l.t, f.err, "superseded: servers were abandoned", f)
 		require.False(l.t, superseded[f.subject], "a second request was refused: %v", f)
+		require.False(l.t, f.began.After(accepted), "a request from after the loss was refused: %v", f)
+		require.True(l.t, l.lastSaved[f.subject].After(accepted), "nothing was saved after %v", f)
 		superseded[f.subject] = true
 		for position, event := range Events(l.t, l.client, f.subject) {
 			if event == f.event {
