@@ -29,7 +29,8 @@ func follow(tb testing.TB) <-chan struct{} {
 
 func awaitOneThread(tb testing.TB) {
 	tb.Helper()
-	require.Eventually(tb, func() bool { return runtime.GOMAXPROCS(0) == quietProcs }, time.Minute, time.Millisecond)
+	// On two cores, Follow passes through as many threads while it reads Go's default.
+	require.Eventually(tb, func() bool { return withheld.Load() != 0 && runtime.GOMAXPROCS(0) == quietProcs }, time.Minute, time.Millisecond)
 }
 
 func count(metric string) uint64 {
