@@ -114,7 +114,7 @@ func (r release) kind() (tessel.Hostable, error) {
 		act.Owe(d, nothing{}, tessel.Key(fmt.Sprint(d.Subject(), d.Position())))
 		return nil
 	})
-	return toys.Bind(act.With(tessel.Performer[nothing]{Do: func(context.Context, tessel.Call[nothing]) ([]byte, error) { return nil, nil }}))
+	return toys.Bind(act.With(tessel.Performer[nothing]{KeyHome: tessel.EachSite, Do: func(context.Context, tessel.Call[nothing]) ([]byte, error) { return nil, nil }}))
 }
 
 // deploy restarts servers on a release, one at a time, and waits for the site's health as an operator's script would.
