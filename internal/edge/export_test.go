@@ -2,6 +2,7 @@ package edge
 
 import (
 	"slices"
+	"testing/synctest"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -21,6 +22,7 @@ func (t *Tractor) HostFinds(id string) *tesselv1.Receipt {
 func (t *Tractor) UploadTo(shard func(upload *pb.Upload, behindAnother bool) *pb.Result) {
 	link := &standInLink{shard: shard}
 	for u := (&uploader{Tractor: t, session: link}); t.Status().BacklogBytes > 0; u.land() {
+		synctest.Wait() // Only flushed steps are sent, and a replayed schedule never preempts this loop.
 		if err := u.send(); err != nil {
 			panic(err)
 		}
