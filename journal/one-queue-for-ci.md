@@ -36,8 +36,25 @@ Its second of sleep at each exit would have idled a core for 2,800 s, and is off
 Tests of real processes mostly wait, so their cost is the cores that they hold. With two cores each, 407 of 408 passed, the 21 scenarios among them.
 The site that grows to twenty servers needs 3.3 cores on average, and fell 26 s behind on two. It has eight.
 
+## The first whole run
+
+**It missed the aim.** It took 36 minutes, the first half of them beside other work, and held 61,000 core-seconds. On an idle machine that is about 30 minutes. The estimate had been 21 to 24.
+
+| Part | Core-seconds |
+| --- | --- |
+| The race detector, in memory | 24,400 |
+| Real processes, with and without it | 12,700, of which 6,900 were used |
+| Long tests in memory | 7,900 |
+| Days | 4,900 |
+| `go test ./...` | 4,300 |
+| Examples | 3,500 |
+
+Four jobs that spun account for 2,300. No order of the queue reaches 20 minutes. Fewer idle cores for real processes would give up to 5,000, and the rest must come from cheaper tests under the race detector: the recorded releases alone take 1,000.
+
 ## What failed
 
+- Two tests of uploads spun for ever under the overlay. Their loop waited for the spool's flush without blocking, and nothing preempts it there.
+- A test of the threads was racy on exactly two cores, which it had never been given.
 - Two tests of the collector's tuning failed under the overlay, which takes the collector over. They run on Go's own runtime.
 - A test of a known bug passed under schedule 1, so its mark failed it. Such a test must show its bug under every schedule.
 - The first limit on one job's memory was half of the machine's. Two tests need 12 GB, which on a machine of 24 would have failed them.

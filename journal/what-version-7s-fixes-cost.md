@@ -14,3 +14,5 @@ Version 6's fixes cost a third of the speed unnoticed, so these were timed toget
 Five freezes a run are too few to judge a worst case. The suspects are the second replica's word on "not found", and what a server does when it resumes. Thirty faults, with each of those turned off in turn, would tell.
 
 The kind `log` has a flat state, so these runs miss one cost. The guard against a handler that writes to its state takes a step on a state with a map from about 5 µs to 8 to 11.
+
+The storm was timed only on one site with a fifth of the backlog. It synced in 4.8, 7.1 and 4.8 s, against 6.6, 5.0 and 5.0. Bystanders' p99 was 17, 20 and 16 ms, against 25, 16 and 16. That is level.
