@@ -43,14 +43,14 @@ func needs(m *pb.SiteMap, view *membership.View, id uint32, server uint64) bool 
 }
 
 // KeepsVoter reports whether a group that can save without its drained servers could not once a voter was removed.
-// Those may have been called safe to stop, so no move may come to need them.
+// Those may have been called safe to stop, so no move may come to need them. A voter that does not stay itself is of no help.
 func KeepsVoter(m *pb.SiteMap, view *membership.View, voters, witnesses []uint64, voter uint64) bool {
 	stays := func(id uint64) bool {
 		_, heard := view.Heard[m.Server(id).GetName()]
 		return heard && m.Server(id).GetState() == tesselv1.ServerState_ACTIVE
 	}
 	rest := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == voter })
-	return withSpares(m, voters, witnesses).saveWith(stays) && !withSpares(m, rest, witnesses).saveWith(stays)
+	return stays(voter) && withSpares(m, voters, witnesses).saveWith(stays) && !withSpares(m, rest, witnesses).saveWith(stays)
 }
 
 // weakBeside reports whether a server's group has another replica or witness that is not well, up to date and whole.
