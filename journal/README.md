@@ -120,7 +120,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Ids that are not on board](ids-that-a-tractor-cannot-know.md): what a tractor cannot say of a request.
 - [Repairs](tractor-repairs.md): reboots, outages and damaged spools.
 - [Dating by uptime](dating-by-uptime.md): the time after a reboot with no link.
-- [Times set after a reboot](times-set-after-a-reboot.md): why a handler that names one cannot wait for the link.
+- [Times set after a reboot](times-set-after-a-reboot.md): the holder moves them, since a handler that names one cannot wait for the link.
 - [Deadlines in a lane](deadlines-in-a-lane.md): timers, halts and the next action with no link.
 - [Dead tractors](dead-tractors.md): the job of a tractor that dies in a hand-off.
 - [Reconnect storms](reconnect-storm.md): credit for uploads.

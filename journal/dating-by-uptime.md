@@ -33,7 +33,7 @@ An undated entry has about 17 bytes more. A server's step pays a few comparisons
 
 The runs disagree, so a cost of some percent is not ruled out.
 
-**Left.** `report_by` shows the early date, since rulings name an acceptance by it. A deadline that was set from an undated `d.Now()` is judged as the date that it is, so quick work may be flagged.
+**Left.** `report_by` shows the early date, since rulings name an acceptance by it. A deadline that was set from an undated `d.Now()` was [later moved](times-set-after-a-reboot.md).
 
 | Beside | Test in package `edge` |
 | --- | --- |

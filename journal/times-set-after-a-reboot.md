@@ -24,12 +24,20 @@ The known issue's own test passes with that commit, so it is no proof of a fix. 
 | Option | Objection |
 | --- | --- |
 | Put off only in a kind with no action that starts offline | It holds up no such action, but leaves the fault to every kind that has a halt. |
-| A change of a new sort moves the times by the time off | It is safe for an earliest start, and a deadline is then as late as with no link. A latest start that meant a fixed time would let the action start after it. |
 | The wait that a target can ask for, in place of an earliest start | One of over 20 minutes counts as misdated. |
 | The application gives a span, in place of a time | It ends the guess, but needs the same new change, and a new option in each language. |
 
-The next attempt should move earliest starts and deadlines, and leave latest starts, since an early expiry starts nothing and the outcome handler hears of it.
-The commitment's row would need the mark, and the shard's alarms and folded rows would have to follow the change.
+**Chosen: the holder moves the times.** An undated step marks each promise that has a deadline or an earliest start to come, with the uptime and the time that it believed.
+As soon as a holder knows the time, a change of a new sort adds the difference to both and takes the mark off. It is the timers' rule, and holds up no handler.
 
-**Tests.** `edge.TestAHaltThatFollowsFromAHandlerThatNamesATimeNeedsNoLinkAfterAReboot` is the third row. The reverted commit has the test for the others.
-`edge.TestAnEarliestStartThatIsSetAfterARebootInALaneHasItsWholeWait` is still expected to fail.
+- The mark is in the promise, so every copy of a commitment has it, and the shard's rows and indexes follow a changed promise as they follow any change.
+- The shard's alarm for a marked deadline only wakes the subject. It has a key of its own: with a difference of zero the real alarm would otherwise have the key of the one that was used up.
+- A marked commitment is not released ahead, since an attempt keeps its copy of the promise. One that starts offline goes by the tractor's lower bound while that is all it has.
+- On a server, or after another reboot, the age is unknown and the whole wait begins anew.
+
+**What it costs.** One more entry at the link. A deadline that meant a fixed time is late by the time off, as it would have been with no link.
+A latest start is not moved: one that meant a fixed time would let the action start after it, while an early expiry starts nothing, and the outcome handler hears of it.
+Before the upgrade is finished no entry can have the mark, and the site behaves as version 6 does.
+
+**Tests.** `edge.TestAnEarliestStartThatIsSetAfterARebootInALaneHasItsWholeWait` has an earliest start and a deadline, with a link, none, a dock, and a reboot before and after the link.
+`edge.TestAHaltThatFollowsFromAHandlerThatNamesATimeNeedsNoLinkAfterAReboot` is the third row above. The reverted commit has the test for the other rows.

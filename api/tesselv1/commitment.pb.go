@@ -337,7 +337,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{5, 0}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Commitment is an outside action that a subject owes, or owed.
@@ -989,8 +989,10 @@ type Promise struct {
 	StartsOffline bool `protobuf:"varint,13,opt,name=starts_offline,json=startsOffline,proto3" json:"starts_offline,omitempty"`
 	// If not 0, the action was long when it was promised. It is then long on every host, with this span unless the host has its own.
 	ReportWithinMs uint32 `protobuf:"varint,14,opt,name=report_within_ms,json=reportWithinMs,proto3" json:"report_within_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while its deadline and earliest start may be early, since a tractor named them with its time in doubt.
+	Undated       *UndatedTimes `protobuf:"bytes,90,opt,name=undated,proto3" json:"undated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Promise) Reset() {
@@ -1121,6 +1123,67 @@ func (x *Promise) GetReportWithinMs() uint32 {
 	return 0
 }
 
+func (x *Promise) GetUndated() *UndatedTimes {
+	if x != nil {
+		return x.Undated
+	}
+	return nil
+}
+
+// UndatedTimes says when a promise was made. Its times that are later than that are waits from then.
+type UndatedTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Made  *Uptime                `protobuf:"bytes,1,opt,name=made,proto3" json:"made,omitempty"`
+	// What the tractor took the time to be.
+	MadeUnixMs    int64 `protobuf:"varint,2,opt,name=made_unix_ms,json=madeUnixMs,proto3" json:"made_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndatedTimes) Reset() {
+	*x = UndatedTimes{}
+	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndatedTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndatedTimes) ProtoMessage() {}
+
+func (x *UndatedTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndatedTimes.ProtoReflect.Descriptor instead.
+func (*UndatedTimes) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UndatedTimes) GetMade() *Uptime {
+	if x != nil {
+		return x.Made
+	}
+	return nil
+}
+
+func (x *UndatedTimes) GetMadeUnixMs() int64 {
+	if x != nil {
+		return x.MadeUnixMs
+	}
+	return 0
+}
+
 // Wait says why a commitment has not started.
 type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1135,7 +1198,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1210,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1223,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{5}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Wait) GetCause() Wait_Cause {
@@ -1196,7 +1259,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1271,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1284,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{6}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Release) GetRun() uint64 {
@@ -1263,7 +1326,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[7]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1338,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[7]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1351,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settlement) GetState() CommitmentState {
@@ -1354,6 +1417,7 @@ type CommitmentChange struct {
 	//	*CommitmentChange_PriorFulfilled
 	//	*CommitmentChange_Accept
 	//	*CommitmentChange_StrayReport
+	//	*CommitmentChange_DatedUnixMs
 	Change isCommitmentChange_Change `protobuf_oneof:"change"`
 	// With accept, settle or contradict: that of the outside system's report.
 	Token *Token `protobuf:"bytes,18,opt,name=token,proto3" json:"token,omitempty"`
@@ -1388,7 +1452,7 @@ type CommitmentChange struct {
 
 func (x *CommitmentChange) Reset() {
 	*x = CommitmentChange{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[8]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1464,7 @@ func (x *CommitmentChange) String() string {
 func (*CommitmentChange) ProtoMessage() {}
 
 func (x *CommitmentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[8]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1477,7 @@ func (x *CommitmentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitmentChange.ProtoReflect.Descriptor instead.
 func (*CommitmentChange) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitmentChange) GetId() string {
@@ -1563,6 +1627,15 @@ func (x *CommitmentChange) GetStrayReport() *OutsideReport {
 		}
 	}
 	return nil
+}
+
+func (x *CommitmentChange) GetDatedUnixMs() int64 {
+	if x != nil {
+		if x, ok := x.Change.(*CommitmentChange_DatedUnixMs); ok {
+			return x.DatedUnixMs
+		}
+	}
+	return 0
 }
 
 func (x *CommitmentChange) GetToken() *Token {
@@ -1728,6 +1801,11 @@ type CommitmentChange_StrayReport struct {
 	StrayReport *OutsideReport `protobuf:"bytes,24,opt,name=stray_report,json=strayReport,proto3,oneof"`
 }
 
+type CommitmentChange_DatedUnixMs struct {
+	// Its undated promise was made no later than this, by the site's time. Its deadline and earliest start move by the difference.
+	DatedUnixMs int64 `protobuf:"varint,90,opt,name=dated_unix_ms,json=datedUnixMs,proto3,oneof"`
+}
+
 func (*CommitmentChange_Open) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_KeyGranted) isCommitmentChange_Change() {}
@@ -1758,6 +1836,8 @@ func (*CommitmentChange_Accept) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_StrayReport) isCommitmentChange_Change() {}
 
+func (*CommitmentChange_DatedUnixMs) isCommitmentChange_Change() {}
+
 // FreshKey replaces a key that the runtime made, under which the action never ran and never will.
 type FreshKey struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1772,7 +1852,7 @@ type FreshKey struct {
 
 func (x *FreshKey) Reset() {
 	*x = FreshKey{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[9]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1864,7 @@ func (x *FreshKey) String() string {
 func (*FreshKey) ProtoMessage() {}
 
 func (x *FreshKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[9]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1877,7 @@ func (x *FreshKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreshKey.ProtoReflect.Descriptor instead.
 func (*FreshKey) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FreshKey) GetOldKey() string {
@@ -1840,7 +1920,7 @@ type Uptime struct {
 
 func (x *Uptime) Reset() {
 	*x = Uptime{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[10]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1932,7 @@ func (x *Uptime) String() string {
 func (*Uptime) ProtoMessage() {}
 
 func (x *Uptime) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[10]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1945,7 @@ func (x *Uptime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uptime.ProtoReflect.Descriptor instead.
 func (*Uptime) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Uptime) GetBoot() uint64 {
@@ -1956,7 +2036,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05stray\x18\x06 \x01(\bR\x05stray\x12*\n" +
 	"\fkept_unix_ms\x18\a \x01(\x03B\b\xf8\xf3(\x06\x80\xf4(\x01R\n" +
 	"keptUnixMs\x125\n" +
-	"\aundated\x18\b \x01(\v2\x11.tessel.v1.UptimeB\b\xf8\xf3(\a\x80\xf4(\x01R\aundated:\x04\xf8\xf3(\x05\"\xa9\x04\n" +
+	"\aundated\x18\b \x01(\v2\x11.tessel.v1.UptimeB\b\xf8\xf3(\a\x80\xf4(\x01R\aundated:\x04\xf8\xf3(\x05\"\xe2\x04\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -1972,7 +2052,12 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x0eearliest_start\x18\v \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x05R\rearliestStart\x12C\n" +
 	"\flatest_start\x18\f \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x05R\vlatestStart\x12+\n" +
 	"\x0estarts_offline\x18\r \x01(\bB\x04\xf8\xf3(\x05R\rstartsOffline\x12.\n" +
-	"\x10report_within_ms\x18\x0e \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\"\x98\x02\n" +
+	"\x10report_within_ms\x18\x0e \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x127\n" +
+	"\aundated\x18Z \x01(\v2\x17.tessel.v1.UndatedTimesB\x04\xf8\xf3(\aR\aundated\"]\n" +
+	"\fUndatedTimes\x12%\n" +
+	"\x04made\x18\x01 \x01(\v2\x11.tessel.v1.UptimeR\x04made\x12 \n" +
+	"\fmade_unix_ms\x18\x02 \x01(\x03R\n" +
+	"madeUnixMs:\x04\xf8\xf3(\a\"\x98\x02\n" +
 	"\x04Wait\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.tessel.v1.Wait.CauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
@@ -2003,7 +2088,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12$\n" +
 	"\n" +
-	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEcho\"\xd1\t\n" +
+	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEcho\"\xfd\t\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -2024,7 +2109,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\asetback\x18\x15 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01H\x00R\asetback\x12/\n" +
 	"\x0fprior_fulfilled\x18\x16 \x01(\bB\x04\xf8\xf3(\x05H\x00R\x0epriorFulfilled\x125\n" +
 	"\x06accept\x18\x17 \x01(\v2\x15.tessel.v1.AcceptanceB\x04\xf8\xf3(\x05H\x00R\x06accept\x12C\n" +
-	"\fstray_report\x18\x18 \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05H\x00R\vstrayReport\x12,\n" +
+	"\fstray_report\x18\x18 \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05H\x00R\vstrayReport\x12*\n" +
+	"\rdated_unix_ms\x18Z \x01(\x03B\x04\xf8\xf3(\aH\x00R\vdatedUnixMs\x12,\n" +
 	"\x05token\x18\x12 \x01(\v2\x10.tessel.v1.TokenB\x04\xf8\xf3(\x05R\x05token\x12.\n" +
 	"\x10report_within_ms\x18\x13 \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12+\n" +
 	"\fkey_spelling\x18K \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vkeySpelling\x12!\n" +
@@ -2090,7 +2176,7 @@ func file_tessel_v1_commitment_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_commitment_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tessel_v1_commitment_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tessel_v1_commitment_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tessel_v1_commitment_proto_goTypes = []any{
 	(Term)(0),                     // 0: tessel.v1.Term
 	(CommitmentState)(0),          // 1: tessel.v1.CommitmentState
@@ -2102,55 +2188,58 @@ var file_tessel_v1_commitment_proto_goTypes = []any{
 	(*Token)(nil),                 // 7: tessel.v1.Token
 	(*OutsideReport)(nil),         // 8: tessel.v1.OutsideReport
 	(*Promise)(nil),               // 9: tessel.v1.Promise
-	(*Wait)(nil),                  // 10: tessel.v1.Wait
-	(*Release)(nil),               // 11: tessel.v1.Release
-	(*Settlement)(nil),            // 12: tessel.v1.Settlement
-	(*CommitmentChange)(nil),      // 13: tessel.v1.CommitmentChange
-	(*FreshKey)(nil),              // 14: tessel.v1.FreshKey
-	(*Uptime)(nil),                // 15: tessel.v1.Uptime
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*UndatedTimes)(nil),          // 10: tessel.v1.UndatedTimes
+	(*Wait)(nil),                  // 11: tessel.v1.Wait
+	(*Release)(nil),               // 12: tessel.v1.Release
+	(*Settlement)(nil),            // 13: tessel.v1.Settlement
+	(*CommitmentChange)(nil),      // 14: tessel.v1.CommitmentChange
+	(*FreshKey)(nil),              // 15: tessel.v1.FreshKey
+	(*Uptime)(nil),                // 16: tessel.v1.Uptime
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
 }
 var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	1,  // 0: tessel.v1.Commitment.state:type_name -> tessel.v1.CommitmentState
 	9,  // 1: tessel.v1.Commitment.promise:type_name -> tessel.v1.Promise
-	11, // 2: tessel.v1.Commitment.release:type_name -> tessel.v1.Release
+	12, // 2: tessel.v1.Commitment.release:type_name -> tessel.v1.Release
 	0,  // 3: tessel.v1.Commitment.unmet:type_name -> tessel.v1.Term
-	12, // 4: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
-	12, // 5: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
-	10, // 6: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
-	12, // 7: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
-	16, // 8: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
+	13, // 4: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
+	13, // 5: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
+	11, // 6: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
+	13, // 7: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
+	17, // 8: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
 	6,  // 9: tessel.v1.Commitment.acceptance:type_name -> tessel.v1.Acceptance
 	8,  // 10: tessel.v1.Commitment.stray_report:type_name -> tessel.v1.OutsideReport
-	16, // 11: tessel.v1.Acceptance.report_by:type_name -> google.protobuf.Timestamp
-	11, // 12: tessel.v1.Acceptance.call:type_name -> tessel.v1.Release
-	15, // 13: tessel.v1.Acceptance.undated:type_name -> tessel.v1.Uptime
-	11, // 14: tessel.v1.Token.release:type_name -> tessel.v1.Release
+	17, // 11: tessel.v1.Acceptance.report_by:type_name -> google.protobuf.Timestamp
+	12, // 12: tessel.v1.Acceptance.call:type_name -> tessel.v1.Release
+	16, // 13: tessel.v1.Acceptance.undated:type_name -> tessel.v1.Uptime
+	12, // 14: tessel.v1.Token.release:type_name -> tessel.v1.Release
 	7,  // 15: tessel.v1.OutsideReport.token:type_name -> tessel.v1.Token
 	1,  // 16: tessel.v1.OutsideReport.state:type_name -> tessel.v1.CommitmentState
-	15, // 17: tessel.v1.OutsideReport.undated:type_name -> tessel.v1.Uptime
-	16, // 18: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
+	16, // 17: tessel.v1.OutsideReport.undated:type_name -> tessel.v1.Uptime
+	17, // 18: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
 	2,  // 19: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
-	16, // 20: tessel.v1.Promise.earliest_start:type_name -> google.protobuf.Timestamp
-	16, // 21: tessel.v1.Promise.latest_start:type_name -> google.protobuf.Timestamp
-	4,  // 22: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
-	1,  // 23: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
-	3,  // 24: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
-	9,  // 25: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
-	12, // 26: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
-	12, // 27: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
-	14, // 28: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
-	6,  // 29: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
-	8,  // 30: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
-	7,  // 31: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
-	0,  // 32: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
-	16, // 33: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
-	3,  // 34: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	17, // 20: tessel.v1.Promise.earliest_start:type_name -> google.protobuf.Timestamp
+	17, // 21: tessel.v1.Promise.latest_start:type_name -> google.protobuf.Timestamp
+	10, // 22: tessel.v1.Promise.undated:type_name -> tessel.v1.UndatedTimes
+	16, // 23: tessel.v1.UndatedTimes.made:type_name -> tessel.v1.Uptime
+	4,  // 24: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
+	1,  // 25: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
+	3,  // 26: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
+	9,  // 27: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
+	13, // 28: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
+	13, // 29: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
+	15, // 30: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
+	6,  // 31: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
+	8,  // 32: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
+	7,  // 33: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
+	0,  // 34: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
+	17, // 35: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
+	3,  // 36: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_commitment_proto_init() }
@@ -2159,7 +2248,7 @@ func file_tessel_v1_commitment_proto_init() {
 		return
 	}
 	file_tessel_v1_since_proto_init()
-	file_tessel_v1_commitment_proto_msgTypes[8].OneofWrappers = []any{
+	file_tessel_v1_commitment_proto_msgTypes[9].OneofWrappers = []any{
 		(*CommitmentChange_Open)(nil),
 		(*CommitmentChange_KeyGranted)(nil),
 		(*CommitmentChange_Release)(nil),
@@ -2175,6 +2264,7 @@ func file_tessel_v1_commitment_proto_init() {
 		(*CommitmentChange_PriorFulfilled)(nil),
 		(*CommitmentChange_Accept)(nil),
 		(*CommitmentChange_StrayReport)(nil),
+		(*CommitmentChange_DatedUnixMs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2182,7 +2272,7 @@ func file_tessel_v1_commitment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_commitment_proto_rawDesc), len(file_tessel_v1_commitment_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

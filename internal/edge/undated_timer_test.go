@@ -2,8 +2,8 @@ package edge_test
 
 import (
 	"context"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestATimerThatIsSetAfterARebootInALaneHasItsWholeWait(t *testing.T) {
@@ -96,36 +95,77 @@ func TestATimerThatIsSetAfterARebootInALaneHasItsWholeWait(t *testing.T) {
 }
 
 func TestAnEarliestStartThatIsSetAfterARebootInALaneHasItsWholeWait(t *testing.T) {
-	knownbug.Expect(t, "it started at the link")
-	var lifted atomic.Bool
-	k := tessel.Define[int]("hauler")
-	lift := tessel.Action(k, "lift", func(*tessel.Decision, int, tessel.Outcome[string]) {})
-	halt := tessel.Action(k, "halt", func(d *tessel.Decision, _ int, _ tessel.Outcome[string]) {
-		lift.Owe(d, "box", tessel.NotBefore(d.Now().Add(time.Minute)))
-	}).StartsOffline()
-	order := tessel.Command(k, "order", func(d *tessel.Decision, _ int, where string) error {
-		halt.Owe(d, where)
-		return nil
-	})
-	hauler, err := k.Bind(
-		halt.With(tessel.Performer[string]{Do: func(context.Context, tessel.Call[string]) ([]byte, error) { return nil, nil }}),
-		lift.With(tessel.Performer[string]{Do: func(context.Context, tessel.Call[string]) ([]byte, error) {
-			lifted.Store(true)
-			return nil, nil
-		}}))
-	require.NoError(t, err)
-	inYard(t, 1, func(t *testing.T, y *yard) {
-		tr := y.park("t1")
-		tr.subject = "yard/hauler/t1"
-		tr.startWith(hauler.Hosted()).switchOffInALane(2*time.Minute, hauler.Hosted())
-		request, err := order.Request(tr.subject, "here")
-		require.NoError(t, err)
-		tr.mustSend(request)
-		time.Sleep(time.Second)
-		tr.heal()
-		time.Sleep(30 * time.Second)
-		require.False(t, lifted.Load(), "it started at the link")
-	}, func(y *yard) {
-		y.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = []kind.Hosted{hauler.Hosted()}, 1 }
-	})
+	const wait = time.Minute
+	for way, mostLate := range map[string]time.Duration{
+		"linked": 2 * time.Second, "docked": 2 * time.Second, "rebooted before the link": wait / 2,
+		"starts offline, rebooted after the link": 15 * time.Second, // Any other is released ahead, so a crash puts it in doubt.
+		"starts offline": 2 * time.Second, "starts offline, never linked": 2 * time.Second,
+	} {
+		t.Run(way, func(t *testing.T) {
+			var mu sync.Mutex
+			var set time.Time
+			var lifted, overdue []time.Time
+			note := func(times *[]time.Time) {
+				mu.Lock()
+				defer mu.Unlock()
+				*times = append(*times, time.Now())
+			}
+			k := tessel.Define[int]("hauler")
+			lift := tessel.Action(k, "lift", func(*tessel.Decision, int, tessel.Outcome[string]) {})
+			if strings.HasPrefix(way, "starts offline") {
+				lift = lift.StartsOffline()
+			}
+			stack := tessel.Action(k, "stack", func(*tessel.Decision, int, tessel.Outcome[string]) {}).
+				OnOverdue(func(*tessel.Decision, int, tessel.Owed[string]) { note(&overdue) })
+			halt := tessel.Action(k, "halt", func(d *tessel.Decision, _ int, _ tessel.Outcome[string]) {
+				mu.Lock()
+				defer mu.Unlock()
+				set = time.Now()
+				lift.Owe(d, "box", tessel.NotBefore(d.Now().Add(wait)))
+				stack.Owe(d, "box", tessel.NotBefore(d.Now().Add(time.Hour)), tessel.Deadline(d.Now().Add(wait)))
+			}).StartsOffline()
+			order := tessel.Command(k, "order", func(d *tessel.Decision, _ int, where string) error {
+				halt.Owe(d, where)
+				return nil
+			})
+			idle := tessel.Performer[string]{Do: func(context.Context, tessel.Call[string]) ([]byte, error) { return nil, nil }}
+			hauler, err := k.Bind(halt.With(idle), stack.With(idle), lift.With(tessel.Performer[string]{Do: func(context.Context, tessel.Call[string]) ([]byte, error) {
+				note(&lifted)
+				return nil, nil
+			}}))
+			require.NoError(t, err)
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.park("t1")
+				tr.subject = "yard/hauler/t1"
+				tr.startWith(hauler.Hosted()).switchOffInALane(2*time.Minute, hauler.Hosted())
+				request, err := order.Request(tr.subject, "here")
+				require.NoError(t, err)
+				tr.mustSend(request)
+				if time.Sleep(wait / 4); way == "rebooted before the link" {
+					tr.bootAgain(0, hauler.Hosted())
+				}
+				if !strings.HasSuffix(way, "never linked") {
+					tr.heal()
+					tr.awaitHolding()
+				}
+				switch way {
+				case "docked":
+					tr.dock()
+					tr.awaitAshore()
+				case "starts offline, rebooted after the link":
+					time.Sleep(2 * time.Second)
+					tr.bootAgain(5*time.Second, hauler.Hosted())
+				}
+				time.Sleep(2 * wait)
+				mu.Lock()
+				defer mu.Unlock()
+				require.Len(t, lifted, 1)
+				require.WithinRange(t, lifted[0], set.Add(wait), set.Add(wait+mostLate), "its earliest start")
+				require.Len(t, overdue, 1)
+				require.WithinRange(t, overdue[0], set.Add(wait), set.Add(wait+mostLate), "its deadline")
+			}, func(y *yard) {
+				y.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = []kind.Hosted{hauler.Hosted()}, 1 }
+			})
+		})
+	}
 }

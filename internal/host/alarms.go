@@ -43,16 +43,30 @@ func (a *incarnation) stepAlarm() bool {
 	return a.stepDue() || a.stepCatchUp()
 }
 
-// stepDating sets a timer again that a tractor set with its time in doubt, once the time is known.
+// stepDating moves the timers and the commitments' times that a tractor set with its time in doubt, once the time is known.
 func (a *incarnation) stepDating() bool {
 	set := a.view.UndatedTimer()
-	if p := a.table.host.provisional; set == nil || p != nil && p.Undated() != nil {
+	if set == nil && !a.view.OwesUndated() || a.timeInDoubt() {
 		return false
+	}
+	if set == nil {
+		f := a.draftTimely(datingCause{})
+		a.draft.DateCommitments()
+		a.takeOff(f)
+		return true
 	}
 	f := a.draftTimely(alarm{subject: a.id, name: set.Timer.Name, setAt: set.SetAt})
 	a.draft.Date(set)
 	a.takeOff(f)
 	return true
+}
+
+// datingCause is the cause of a step that dates commitments.
+type datingCause struct{}
+
+func (a *incarnation) timeInDoubt() bool {
+	p := a.table.host.provisional
+	return p != nil && p.Undated() != nil
 }
 
 // Age implements decide.Host.

@@ -47,7 +47,7 @@ func (a *incarnation) takeSteps() bool {
 	a.kit.slowFor = 0
 	for range stepsPerTurn {
 		if a.flightsFull() {
-			a.choresDue = a.choresDue || a.view.Timed() || a.onBoard() // So that stepAlarm sees the last step.
+			a.choresDue = a.choresDue || a.view.Timed() || a.view.OwesUndated() || a.onBoard() // So that stepAlarm sees the last step.
 			return false
 		}
 		before := a.kit.slowFor

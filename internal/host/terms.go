@@ -23,6 +23,8 @@ func (a *incarnation) termsAdmit(c *tesselv1.Commitment) bool {
 	now := env.BoundsOf(h.clock)
 	waits := func(c *tesselv1.Commitment) bool { return commitment.AwaitsTerms(c, now.Earliest) }
 	switch ahead := a.onBoard() && !promise.StartsOffline; {
+	case promise.Undated != nil && promise.EarliestStart != nil && (ahead || !a.timeInDoubt()): // After the reading, which a link may have moved on.
+		a.lookAgainIn(recheck)
 	case commitment.TooLate(promise, now.Latest), commitment.Timed(promise) && now == env.Unbounded:
 		a.lookAgainIn(recheck) // The bounds may narrow.
 	case !waits(c):

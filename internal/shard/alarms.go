@@ -18,6 +18,8 @@ const (
 	startAlarm    = 's'
 	expiryAlarm   = 'x'
 	silenceAlarm  = 'q'
+	// undatedAlarm is a deadline that may be early, and that its holder has yet to move.
+	undatedAlarm = 'u'
 )
 
 // alarmsPerBatch keeps a backlog of alarms from holding up the log.
@@ -122,7 +124,7 @@ func (x *alarmIndex) fireDue(wallUnixMS int64, most int, fire func(key rowKey, s
 func (sc *timerStore) fire(key rowKey, setAt uint64) {
 	subject, rest := cutText(key[1+numberBytes:])
 	alarm, name := rest[0], string(rest[1:])
-	if alarm == startAlarm || alarm == expiryAlarm {
+	if alarm == startAlarm || alarm == expiryAlarm || alarm == undatedAlarm {
 		sc.stir(subject) // Its host may have dropped it from memory. A wake that is lost is made up for, so it needs no item.
 		return
 	}

@@ -68,6 +68,9 @@ func deadlineKey(row *commitment.Record) rowKey {
 		return nil
 	}
 	c := row.Commitment
+	if commitment.IsUndated(c) {
+		return alarmKey(c.Promise.Deadline, c.Subject, undatedAlarm, c.Id)
+	}
 	return alarmKey(c.Promise.GetDeadline(), c.Subject, deadlineAlarm, c.Id)
 }
 

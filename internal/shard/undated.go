@@ -46,6 +46,9 @@ func (s *commitmentStore) dateStep(d *draft, e *edit[commitment.Record]) {
 	if commitment.Accepted.Has(c) {
 		e.after.HeardUnixMs = max(e.after.HeardUnixMs, s.date(c.Acceptance.Undated))
 	}
+	if _, timedOnBoard := commitment.Age(c.Promise.GetUndated().GetMade(), d.entry.Undated); timedOnBoard {
+		return
+	}
 	latest := s.date(d.entry.Undated)
 	if latest == 0 { // It was before the present boot.
 		latest = s.wallUnixMS - int64(s.uploadSent.GetMs())

@@ -180,6 +180,10 @@ func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refu
 		if c.PriorFulfilled && a.follows(startsHaveTerms) {
 			return nil
 		}
+	case *tesselv1.CommitmentChange_DatedUnixMs:
+		if a.follows(undatedStepsAreDated) {
+			return nil
+		}
 	case *tesselv1.CommitmentChange_Accept:
 		if a.follows(actionsMayBeLong) {
 			return checkAcceptance(c.Accept)

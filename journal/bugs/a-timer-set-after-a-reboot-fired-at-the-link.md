@@ -15,7 +15,6 @@ Version 6 did so after a stop of over 10 minutes. [Dating by uptime](../dating-b
 **Cost.** One entry for each such timer. One for a fixed time is late by the time off, as it would have been with no link. After another reboot, or on a server, its age is unknown, and the whole wait begins anew.
 Other subjects pay a comparison for each turn.
 
-**What stays.** Before an upgrade is finished only the host's memory has the mark. A commitment's times cannot be set again, since a promise never changes, and the shard and each host judge them by the date.
-[Putting their handler off](../times-set-after-a-reboot.md) held up halts. A change of a new sort that moves them has not been tried.
+**What stays.** Before an upgrade is finished only the host's memory has the mark. A commitment's times [are moved too](../times-set-after-a-reboot.md).
 
-**Tests.** `edge.TestATimerThatIsSetAfterARebootInALaneHasItsWholeWait`. `edge.TestAnEarliestStartThatIsSetAfterARebootInALaneHasItsWholeWait` is expected to fail.
+**Tests.** `edge.TestATimerThatIsSetAfterARebootInALaneHasItsWholeWait`.

@@ -199,6 +199,8 @@ func change(c *tesselv1.CommitmentChange) string {
 		return "was granted its key"
 	case *tesselv1.CommitmentChange_PriorFulfilled:
 		return "follows one that is now fulfilled"
+	case *tesselv1.CommitmentChange_DatedUnixMs:
+		return "had its deadline and earliest start moved by its tractor's time off"
 	case *tesselv1.CommitmentChange_Release:
 		return "released to this host"
 	case *tesselv1.CommitmentChange_HandBack:

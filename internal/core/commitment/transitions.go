@@ -47,6 +47,7 @@ const (
 	settleByRuling
 	requestCancel
 	missDeadline
+	date
 	setBack
 	contradict
 	showStray
@@ -79,6 +80,7 @@ var transitions = [...]transition{
 
 	requestCancel: {from: Unsettled, effect: markUnwanted},
 	missDeadline:  {from: Unsettled, guard: Step.guardOverdue, effect: markOverdue},
+	date:          {from: Unsettled, guard: Step.guardDating, effect: moveTimes},
 	setBack:       {from: Unsettled},
 	contradict:    {from: Settled, otherwise: noRulingAgainst, guard: Step.guardContradiction, effect: markContradicted},
 	showStray:     {from: Unsettled | Settled, guard: Step.guardStray, effect: noteStray},
@@ -109,6 +111,8 @@ func moveOf(change *Change) move {
 		return requestCancel
 	case *tesselv1.CommitmentChange_Overdue:
 		return missDeadline
+	case *tesselv1.CommitmentChange_DatedUnixMs:
+		return date
 	case *tesselv1.CommitmentChange_Setback:
 		return setBack
 	case *tesselv1.CommitmentChange_Contradict:

@@ -104,7 +104,11 @@ func (d *Draft) take(change *commitment.Change) {
 	case *tesselv1.CommitmentChange_Contradict:
 		// The view holds unsettled commitments only, so it does not change.
 		d.step.Entry.Commitments = append(d.step.Entry.Commitments, change)
-	case *tesselv1.CommitmentChange_Open, *tesselv1.CommitmentChange_KeyGranted, *tesselv1.CommitmentChange_PriorFulfilled:
+	case *tesselv1.CommitmentChange_Open, *tesselv1.CommitmentChange_KeyGranted, *tesselv1.CommitmentChange_PriorFulfilled,
+		*tesselv1.CommitmentChange_DatedUnixMs:
+		if promise := change.GetOpen(); promise != nil && d.step.Entry.Undated != nil {
+			commitment.MarkUndated(promise, &d.step.Entry)
+		}
 		d.change(change)
 		d.releasable = append(d.releasable, change.Id)
 	case *tesselv1.CommitmentChange_Accept:
@@ -145,7 +149,7 @@ func (d *Draft) release(c *tesselv1.Commitment) {
 // flagIfLate is for a commitment that is about to be settled, perhaps ahead of the shard's notice that it is overdue.
 func (d *Draft) flagIfLate(c *tesselv1.Commitment) {
 	deadline := c.GetPromise().GetDeadline()
-	if deadline == nil || c.Overdue || c.OpenedAt == d.step.Entry.Position || !d.host.SiteTime(d.now).After(deadline.AsTime()) {
+	if deadline == nil || c.Overdue || c.OpenedAt == d.step.Entry.Position || !d.isLate(c.Promise) {
 		return
 	}
 	d.bytes += changeBytes

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 )
 
 // fewOwed is how many commitments are quicker to search than to index.
@@ -44,6 +45,11 @@ func (o *owed) put(c *tesselv1.Commitment) {
 		o.remove(place)
 	case c.State.Settled():
 	case place >= 0:
+		if was := o.list[place].Promise; commitment.IsUndated(o.list[place]) {
+			o.bytes += c.Promise.SizeVT() - was.SizeVT()
+			o.terms.add(was, -1)
+			o.terms.add(c.Promise, 1)
+		}
 		o.list[place] = c
 	default:
 		o.list, o.count, o.bytes = append(o.list, c), o.count+1, o.bytes+c.Promise.SizeVT()

@@ -11,7 +11,7 @@ import (
 )
 
 // termCounts spares the subjects whose commitments have no terms a search for those that do.
-type termCounts struct{ followers, timed int32 }
+type termCounts struct{ followers, timed, undated int32 }
 
 func (t *termCounts) add(p *tesselv1.Promise, count int32) {
 	if p.GetAfter() != "" {
@@ -19,6 +19,9 @@ func (t *termCounts) add(p *tesselv1.Promise, count int32) {
 	}
 	if commitment.Timed(p) {
 		t.timed += count
+	}
+	if p.GetUndated() != nil {
+		t.undated += count
 	}
 }
 

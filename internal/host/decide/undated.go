@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -42,4 +43,24 @@ func (d *Draft) Date(set *tesselv1.SetTimer) {
 	d.echo(shard.EchoIn(set))
 	d.step.Entry.Timers = []*tesselv1.Timer{timer}
 	d.hold(timer)
+}
+
+// OwesUndated reports whether an unsettled commitment has times that may be early.
+func (v *View) OwesUndated() bool { return v.owed.terms.undated > 0 }
+
+// DateCommitments moves the times of some such commitments to when their waits have surely passed.
+func (d *Draft) DateCommitments() {
+	for _, c := range d.view.oldest(releasedAlong, commitment.IsUndated) {
+		d.bytes += changeBytes
+		d.take(commitment.Date(c, d.now.Add(-d.host.Age(c.Promise.Undated.Made))))
+	}
+}
+
+// isLate reports whether a commitment's deadline has passed. One that is undated goes by its age once the time is known.
+func (d *Draft) isLate(p *tesselv1.Promise) bool {
+	now := d.host.SiteTime(d.now)
+	if p.Undated != nil && d.undated == nil && p.Deadline.AsTime().UnixMilli() > p.Undated.MadeUnixMs {
+		now = time.UnixMilli(p.Undated.MadeUnixMs).Add(d.host.Age(p.Undated.Made))
+	}
+	return now.After(p.Deadline.AsTime())
 }

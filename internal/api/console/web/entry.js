@@ -17,6 +17,7 @@ function change(c) {
   if (c.accept) return ['accepted, ', acceptance(c.accept, moment)];
   if (c.stray_report) return ['had a stray report: ', strayReport(c.stray_report)];
   if (c.prior_fulfilled) return 'follows one that is now fulfilled';
+  if (c.dated_unix_ms) return 'had its deadline and earliest start moved by its tractor’s time off';
   if (unmet[c.unmet]) return `called off: ${unmet[c.unmet]}`;
   if (c.release) return 'released to this host';
   if (c.hand_back) return ['handed back unstarted', c.failure && [': ', said(c.failure)]];
