@@ -14,11 +14,11 @@
 Instead the host holds the release, by rules that servers announce to workers and add to a tractor's standing. No release is made without a link, so they are known. The price is that such a commitment waits until someone cancels it, and that a tractor of version 6 heeds nothing.
 
 **Comparing sites.** A server joins another site only when it first needs to. Comparing all declarations would have linked every server to every site. Only a named home can make another site wrong, so only a site that has one joins the others, and says so as their guest.
-A site holds an action's keys while anyone names another site as their home, and remembers that through a cut. Sites that disagree and have never heard each other still both run the key.
+A site holds an action's keys while anyone names another site as their home, and remembers that through a cut.
 
 Each server [saves what it has heard](bugs/a-restart-forgot-another-sites-key-home.md).
 
-**Open.** A home could also wait until every other site has once saved its declaration. That would end the case of sites that have never heard each other, and make a new home depend on all sites once. It was not tried.
+A home also [waits until every other site has once accepted it](bugs/sites-that-never-met-both-ran-a-key.md).
 
 I first also counted a site as one of several once a guest had joined it. That made refusals depend on whether anyone had yet sent it a message, so it goes by the settings alone.
 

@@ -70,9 +70,27 @@ func (a *incarnation) keyIsBarred(c *tesselv1.Commitment, action *action) bool {
 			}
 		}
 	}
+	if why == "" && rules.GetSeveralSites() && action.system.KeyHome != kind.EachSite {
+		why = whyUnaccepted(rules, action.system.KeyNames(a.kind.Name(), action.names[0]))
+	}
 	if why != "" {
 		a.noteUnperformed(c, why)
 		a.lookAgainIn(recheck)
 	}
 	return why != ""
+}
+
+// whyUnaccepted is for an action whose home is this site. Its system's name covers it, if no server or worker has the action itself.
+func whyUnaccepted(rules *pb.KeyRules, names []string) string {
+	announced := false
+	for _, name := range names {
+		sites, found := rules.AwaitedSites[name]
+		if announced = announced || found; sites != "" {
+			return fmt.Sprintf("this site is the key home of %s once every other has accepted that, and %s has not; link the sites, and give all their hosts the same key home", name, sites)
+		}
+	}
+	if announced {
+		return ""
+	}
+	return fmt.Sprintf("no server or worker names this site as the key home of %s, so the other sites have not been asked", strings.Join(names, " or "))
 }

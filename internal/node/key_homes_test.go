@@ -83,8 +83,17 @@ func (b *billing) hosted(t *testing.T, charges, looks tessel.Performer[string]) 
 	return []kind.Hosted{bound.Hosted()}
 }
 
-// inTwoSites founds north and south, whose subjects run on workers. It reads their key homes at each start.
 func (b *billing) inTwoSites(t *testing.T, homes map[string]string) (map[string]*nodetest.Site, *client.Client) {
+	sites := b.twoSites(t, homes)
+	for _, name := range []string{"south", "north"} {
+		sites[name].Found().Start(name + "-worker")
+		time.Sleep(3 * time.Second)
+	}
+	return sites, sites["north"].Client()
+}
+
+// twoSites are north and south, not yet founded, whose subjects run on workers. It reads their key homes at each start.
+func (b *billing) twoSites(t *testing.T, homes map[string]string) map[string]*nodetest.Site {
 	net := nodetest.NewNetwork(1)
 	sites, others := map[string]*nodetest.Site{}, map[string]node.OtherSite{}
 	for _, name := range []string{"north", "south"} {
@@ -99,10 +108,8 @@ func (b *billing) inTwoSites(t *testing.T, homes map[string]string) (map[string]
 				cfg.Shards, cfg.Others = 1, others
 			}
 		}
-		sites[name].Found().Start(name + "-worker")
 	}
-	time.Sleep(3 * time.Second)
-	return sites, sites["north"].Client()
+	return sites
 }
 
 func TestTwoSitesDoNotEachRunAChosenKey(t *testing.T) {
@@ -131,7 +138,7 @@ func TestTwoSitesDoNotEachRunAChosenKey(t *testing.T) {
 
 func TestSitesThatDisagreeOnAKeyHomeRunNoKeyOutsideIt(t *testing.T) {
 	t.Parallel()
-	for souths, charges := range map[string]int32{tessel.EachSite: 1, "south": 0} {
+	for _, souths := range []string{tessel.EachSite, "south"} {
 		synctest.Test(t, func(t *testing.T) {
 			b, homes := newBilling(), map[string]string{"north": "north", "south": souths}
 			sites, c := b.inTwoSites(t, homes)
@@ -140,7 +147,7 @@ func TestSitesThatDisagreeOnAKeyHomeRunNoKeyOutsideIt(t *testing.T) {
 				require.NoError(t, err)
 			}
 			time.Sleep(5 * time.Second)
-			require.Equal(t, charges, b.charges.Load())
+			require.Zero(t, b.charges.Load())
 			status, err := sites["south"].Client().Admin().GetSite(t.Context(), nil)
 			require.NoError(t, err)
 			require.Contains(t, fmt.Sprint(status), "belong to site north")
@@ -168,10 +175,13 @@ func TestASiteThatRestartsAloneRemembersAnothersKeyHome(t *testing.T) {
 	})
 }
 
-// heldInTheSouth has north run the key at home, and south wait with it.
+// heldInTheSouth has north run the key at home, and south, which had accepted that and now says otherwise, wait with it.
 func (b *billing) heldInTheSouth(t *testing.T) (map[string]*nodetest.Site, map[string]string) {
-	homes := map[string]string{"north": "north", "south": tessel.EachSite}
+	homes := map[string]string{"north": "north", "south": "north"}
 	sites, c := b.inTwoSites(t, homes)
+	homes["south"] = tessel.EachSite
+	sites["south"].Kill("south-worker")
+	sites["south"].Start("south-worker")
 	for _, subject := range []string{"north/bill/a", "south/bill/a"} {
 		_, _, err := b.bill.Send(t.Context(), c, subject, invoice)
 		require.NoError(t, err)
@@ -277,4 +287,75 @@ func TestALookupAtAnotherSystemCallsNoUsedKeyClosed(t *testing.T) {
 			require.Equal(t, used, b.used.Load())
 		})
 	}
+}
+
+func (b *billing) billIn(t *testing.T, site *nodetest.Site, key string) {
+	_, _, err := b.bill.Send(t.Context(), site.Client(), site.Name+"/bill/"+key, key)
+	require.NoError(t, err)
+	time.Sleep(10 * time.Second)
+}
+
+func TestSitesThatDisagreeAndNeverMetDoNotBothRunAKey(t *testing.T) {
+	t.Parallel()
+	for souths, charges := range map[string]int32{tessel.EachSite: 1, "south": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBilling()
+			sites := b.twoSites(t, map[string]string{"north": "north", "south": souths})
+			north, south := sites["north"], sites["south"]
+			south.Found().Start("south-worker")
+			b.billIn(t, south, invoice)
+			south.Kill(south.Servers()...)
+			north.Found().Start("north-worker")
+			b.billIn(t, north, invoice)
+			require.Equal(t, charges, b.charges.Load(), "both sites ran the key")
+			status, err := north.Client().Admin().GetSite(t.Context(), nil)
+			require.NoError(t, err)
+			require.Contains(t, fmt.Sprint(status), "south has not")
+
+			south.Start(south.Server(1), south.Server(2), south.Server(3))
+			time.Sleep(20 * time.Second)
+			south.Start("south-worker")
+			time.Sleep(10 * time.Second)
+			require.Equal(t, charges, b.charges.Load(), "both sites ran the key once they met")
+		})
+	}
+}
+
+func TestAKeyHomeThatWasAcceptedNeedsNoOtherSiteUntilItIsRestored(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBilling()
+		sites, _ := b.inTwoSites(t, map[string]string{"north": "north", "south": "north"})
+		north, south := sites["north"], sites["south"]
+		northern, southern := north.Servers(), south.Servers()
+		south.Kill(southern...)
+		north.Kill(northern...)
+		north.Start(northern...)
+		b.billIn(t, north, "first")
+		require.EqualValues(t, 1, b.charges.Load())
+
+		file := north.Backup()
+		north.Kill("north-worker")
+		north.Restore(file)
+		north.Start("north-worker")
+		north.CloseLoss()
+		north.AllowUndated()
+		b.billIn(t, north, "second")
+		require.EqualValues(t, 1, b.charges.Load(), "a restored site cannot know that it is still the home")
+		south.Start(southern...)
+		time.Sleep(20 * time.Second)
+		require.EqualValues(t, 2, b.charges.Load())
+	})
+}
+
+func TestASiteThatRunsNoSuchActionAcceptsAKeyHome(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBilling()
+		sites := b.twoSites(t, map[string]string{"north": "north"})
+		sites["south"].Found()
+		sites["north"].Found().Start("north-worker")
+		b.billIn(t, sites["north"], invoice)
+		require.EqualValues(t, 1, b.charges.Load())
+	})
 }

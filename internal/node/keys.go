@@ -1,12 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"maps"
 	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -15,9 +18,9 @@ import (
 )
 
 // Sites compare whose they say chosen keys are. One that gives some to a single site tells the others, as their guest.
-// So sites whose keys are all their own need no link for this, and no claim ever waits for another site.
+// So sites whose keys are all their own need no link for this.
 
-// keyHomesFile has a server's keyHomes, once any site has named a home.
+// keyHomesFile has a server's keyMemory, on a cluster of several sites.
 const keyHomesFile = "key-homes"
 
 // keyHomes has, for each site, the homes that its hosts have named for each action or system.
@@ -60,7 +63,8 @@ func (homes keyHomes) hear(view *membership.View, own string) (said map[string]s
 
 // foreignTo goes by what a site's own hosts say now, and by what other sites last said.
 func (homes keyHomes) foreignTo(own string, said map[string]string) map[string]string {
-	foreign, latest := map[string]string{}, maps.Clone(homes)
+	foreign, latest := map[string]string{}, keyHomes{}
+	maps.Copy(latest, homes)
 	latest[own] = said
 	for _, site := range slices.Sorted(maps.Keys(latest)) {
 		for key, home := range latest[site] {
@@ -72,59 +76,86 @@ func (homes keyHomes) foreignTo(own string, said map[string]string) map[string]s
 	return foreign
 }
 
+// keyMemory is what a server's file has.
+type keyMemory struct {
+	homes     keyHomes
+	accepted  acceptances
+	performed performed
+}
+
 // recallKeyHomes goes on without a damaged file, since the other servers have theirs.
-func (n *lifetime) recallKeyHomes(data *datadir.Folder) (keyHomes, error) {
-	homes, saved := keyHomes{}, new(pb.KeyHomes)
+func (n *lifetime) recallKeyHomes(data *datadir.Folder) (keyMemory, error) {
+	memory, saved := keyMemory{homes: keyHomes{}, accepted: acceptances{}}, new(pb.KeyHomes)
 	switch err := data.Load(keyHomesFile, saved); {
 	case errors.Is(err, datadir.ErrDamaged):
 		n.cfg.Log.Warn("forgetting the key homes that sites have named", "error", err)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		return nil, err
+		return memory, err
 	}
+	memory.performed = performed{saved.Actions, saved.Systems}
 	for site, said := range saved.Sites {
-		homes[site] = said.GetHomes()
+		if len(said.GetHomes()) > 0 {
+			memory.homes[site] = said.Homes
+		}
+		for _, name := range said.GetAccepted() {
+			memory.accepted[acceptance{site, name}] = true
+		}
 	}
-	return homes, nil
+	return memory, nil
 }
 
-func (homes keyHomes) save(data *datadir.Folder) error {
-	saved := &pb.KeyHomes{Sites: map[string]*pb.SiteKeyHomes{}}
-	for site, said := range homes {
+func (memory keyMemory) save(data *datadir.Folder) error {
+	saved := &pb.KeyHomes{Sites: map[string]*pb.SiteKeyHomes{}, Actions: memory.performed.actions, Systems: memory.performed.systems}
+	for site, said := range memory.homes {
 		saved.Sites[site] = &pb.SiteKeyHomes{Homes: said}
+	}
+	for a := range memory.accepted {
+		said := cmp.Or(saved.Sites[a.site], new(pb.SiteKeyHomes))
+		said.Accepted, saved.Sites[a.site] = append(said.Accepted, a.name), said
 	}
 	return data.Save(keyHomesFile, saved)
 }
 
-// keyRules is nil if there is nothing to say.
-func (n *lifetime) keyRules(foreign map[string]string) *pb.KeyRules {
-	if several := len(n.otherSites()) > 0; several || len(foreign) > 0 {
-		return &pb.KeyRules{SeveralSites: several, ForeignHomes: foreign}
+// keyRules is nil if there is nothing to say. said is as in foreignTo.
+func (n *lifetime) keyRules(memory keyMemory, said map[string]string) *pb.KeyRules {
+	own, others := n.cfg.Site, n.otherSites()
+	rules := &pb.KeyRules{SeveralSites: len(others) > 0, ForeignHomes: memory.homes.foreignTo(own, said)}
+	if rules.SizeVT() == 0 {
+		return nil
 	}
-	return nil
+	rules.AwaitedSites = memory.accepted.awaited(memory.homes[own], own, others)
+	return rules
 }
 
 // compareKeyHomes keeps a server's announcement of its rules for keys up to date, and its guests', and its file.
-func (n *lifetime) compareKeyHomes(ctx context.Context, homes keyHomes) {
+func (n *lifetime) compareKeyHomes(ctx context.Context, memory keyMemory) {
 	n.warnOfHomelessKeys()
 	for site, unsaved, warned := n.cfg.Site, false, false; ; {
 		view, changed := n.roster.Watch()
-		said, news := homes.hear(view, site)
-		if foreign := homes.foreignTo(site, said); !maps.Equal(foreign, view.Heard[n.cfg.Name].KeyRules.GetForeignHomes()) {
-			n.roster.Announce(func(p *pb.Presence) { p.KeyRules = n.keyRules(foreign) })
-		}
+		said, news := memory.homes.hear(view, site)
 		n.visits.announceKeyHomes(said)
+		news = memory.accepted.hear(n.visits.all(), memory.homes[site], site) || news
+		news = len(n.otherSites()) > 0 && memory.performed.hear(view) || news
 		// The folder of a server that only waits for its site must stay fit for a restore.
 		if unsaved = unsaved || news; unsaved && n.maps.Map() != nil {
-			err := homes.save(n.data)
+			err := memory.save(n.data)
 			if unsaved = err != nil; unsaved && !warned {
 				n.cfg.Log.Warn("cannot save the key homes that sites have named", "error", err)
 			}
 			warned = unsaved
 		}
+		rules := n.keyRules(memory, said)
+		if rules != nil && !unsaved {
+			rules.AcceptedHomes = memory.acceptable(rules.ForeignHomes, view, site)
+		}
+		if !proto.Equal(rules, view.Heard[n.cfg.Name].KeyRules) {
+			n.roster.Announce(func(p *pb.Presence) { p.KeyRules = rules })
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
+		case <-n.visits.heardKeyRules:
 		}
 	}
 }

@@ -157,7 +157,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 		presence.Kinds = append(presence.Kinds, hosted.Kind.Name())
 	}
 	presence.Targets, presence.KeyHomes = membership.Places(cfg.Kinds), membership.KeyHomes(cfg.Kinds)
-	presence.KeyRules = cmp.Or(presence.KeyRules, n.keyRules(nil))
+	presence.KeyRules = cmp.Or(presence.KeyRules, n.keyRules(keyMemory{}, nil))
 	presence.Actions = actionNames(cfg.Kinds)
 	presence.Code = kind.Describe(cfg.Kinds)
 	presence.Code.Version = cmp.Or(cfg.SaysVersion, presence.Code.Version)

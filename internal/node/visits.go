@@ -21,6 +21,8 @@ type visits struct {
 	configs map[string]Config
 	// keyHomes is nil until some host of this site has named one.
 	keyHomes atomic.Pointer[map[string]string]
+	// heardKeyRules rings when another site's word on those may have changed.
+	heardKeyRules syncx.Bell
 
 	mu     sync.RWMutex
 	guests map[string]*lifetime // nil once closed
@@ -30,6 +32,7 @@ type visits struct {
 func (v *visits) start(home *Config, machine env.Env, drains func() bool) error {
 	v.mu.Lock()
 	v.configs, v.guests, v.tasks = map[string]Config{}, map[string]*lifetime{}, syncx.NewGroup()
+	v.heardKeyRules = syncx.NewBell()
 	v.mu.Unlock()
 	for site, other := range home.Others {
 		if site == home.Site {
@@ -75,6 +78,7 @@ func (v *visits) to(site string) *lifetime {
 		}
 		v.guests[site] = guest
 		v.tellKeyHomes(guest)
+		v.tasks.Go(func(ctx context.Context) { v.watchKeyRules(ctx, guest) })
 		v.tasks.Go(func(ctx context.Context) { v.replaceOnFailure(ctx, site, guest) })
 	}
 	return v.guests[site]

@@ -25,9 +25,15 @@ func KeyHomes(kinds []kind.Hosted) map[string]string {
 
 // Performs reports whether a host of this site itself is heard that has the action, or calls the system, of one of kind.System.KeyNames.
 func (v *View) Performs(name string) bool {
+	return v.Disputes(name, kind.EachSite) // No host announces that as a home.
+}
+
+// Disputes reports whether such a host does not name that home.
+func (v *View) Disputes(name, home string) bool {
 	system := kind.System{Name: name}.Place()
 	for _, member := range v.Heard {
-		if !member.Guest && (slices.Contains(member.Actions, name) || slices.Contains(slices.Collect(maps.Values(member.Targets)), system)) {
+		performs := slices.Contains(member.Actions, name) || slices.Contains(slices.Collect(maps.Values(member.Targets)), system)
+		if performs && !member.Guest && member.KeyHomes[name] != home {
 			return true
 		}
 	}
@@ -43,10 +49,17 @@ func (v *View) KeyRules() *pb.KeyRules {
 }
 
 func (v *View) joinKeyRules() *pb.KeyRules {
-	joined := &pb.KeyRules{ForeignHomes: map[string]string{}}
+	joined := &pb.KeyRules{ForeignHomes: map[string]string{}, AcceptedHomes: map[string]string{}, AwaitedSites: map[string]string{}}
 	for _, member := range v.Heard {
 		joined.SeveralSites = joined.SeveralSites || member.KeyRules.GetSeveralSites()
 		maps.Copy(joined.ForeignHomes, member.KeyRules.GetForeignHomes())
+		maps.Copy(joined.AcceptedHomes, member.KeyRules.GetAcceptedHomes())
+		for name, sites := range member.KeyRules.GetAwaitedSites() {
+			// One server's record of the agreement is enough.
+			if known, found := joined.AwaitedSites[name]; !found || sites < known {
+				joined.AwaitedSites[name] = sites
+			}
+		}
 	}
 	return joined
 }

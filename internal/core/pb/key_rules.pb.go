@@ -27,7 +27,11 @@ type KeyRules struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SeveralSites bool                   `protobuf:"varint,1,opt,name=several_sites,json=severalSites,proto3" json:"several_sites,omitempty"`
 	// For each KIND/ACTION or system: another site that some host, of any site, says has its keys.
-	ForeignHomes  map[string]string `protobuf:"bytes,2,rep,name=foreign_homes,json=foreignHomes,proto3" json:"foreign_homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ForeignHomes map[string]string `protobuf:"bytes,2,rep,name=foreign_homes,json=foreignHomes,proto3" json:"foreign_homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The homes that other sites name, that this server has saved, and that no host here disputes.
+	AcceptedHomes map[string]string `protobuf:"bytes,3,rep,name=accepted_homes,json=acceptedHomes,proto3" json:"accepted_homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For each name whose home is this site: the sites that have yet to accept that, in words. It is empty once all have.
+	AwaitedSites  map[string]string `protobuf:"bytes,4,rep,name=awaited_sites,json=awaitedSites,proto3" json:"awaited_sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,10 +80,27 @@ func (x *KeyRules) GetForeignHomes() map[string]string {
 	return nil
 }
 
+func (x *KeyRules) GetAcceptedHomes() map[string]string {
+	if x != nil {
+		return x.AcceptedHomes
+	}
+	return nil
+}
+
+func (x *KeyRules) GetAwaitedSites() map[string]string {
+	if x != nil {
+		return x.AwaitedSites
+	}
+	return nil
+}
+
 // KeyHomes is what a server remembers of the homes that sites have named, its own included.
 type KeyHomes struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Sites         map[string]*SiteKeyHomes `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state protoimpl.MessageState   `protogen:"open.v1"`
+	Sites map[string]*SiteKeyHomes `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Each KIND/ACTION that a host of its own site has had, and the place of each system that one has called.
+	Actions       []string `protobuf:"bytes,2,rep,name=actions,proto3" json:"actions,omitempty"`
+	Systems       []uint64 `protobuf:"fixed64,3,rep,packed,name=systems,proto3" json:"systems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,11 +142,27 @@ func (x *KeyHomes) GetSites() map[string]*SiteKeyHomes {
 	return nil
 }
 
+func (x *KeyHomes) GetActions() []string {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
+func (x *KeyHomes) GetSystems() []uint64 {
+	if x != nil {
+		return x.Systems
+	}
+	return nil
+}
+
 // SiteKeyHomes is what one site last said.
 type SiteKeyHomes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each KIND/ACTION or system: a site, or "each" once that was withdrawn.
-	Homes         map[string]string `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Homes map[string]string `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The names for which it has accepted this server's site as the home.
+	Accepted      []string `protobuf:"bytes,2,rep,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,25 +204,43 @@ func (x *SiteKeyHomes) GetHomes() map[string]string {
 	return nil
 }
 
+func (x *SiteKeyHomes) GetAccepted() []string {
+	if x != nil {
+		return x.Accepted
+	}
+	return nil
+}
+
 var File_tessel_cluster_key_rules_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_key_rules_proto_rawDesc = "" +
 	"\n" +
-	"\x1etessel/cluster/key_rules.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/since.proto\"\xc7\x01\n" +
+	"\x1etessel/cluster/key_rules.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/since.proto\"\xef\x03\n" +
 	"\bKeyRules\x12#\n" +
 	"\rseveral_sites\x18\x01 \x01(\bR\fseveralSites\x12O\n" +
-	"\rforeign_homes\x18\x02 \x03(\v2*.tessel.cluster.KeyRules.ForeignHomesEntryR\fforeignHomes\x1a?\n" +
+	"\rforeign_homes\x18\x02 \x03(\v2*.tessel.cluster.KeyRules.ForeignHomesEntryR\fforeignHomes\x12R\n" +
+	"\x0eaccepted_homes\x18\x03 \x03(\v2+.tessel.cluster.KeyRules.AcceptedHomesEntryR\racceptedHomes\x12O\n" +
+	"\rawaited_sites\x18\x04 \x03(\v2*.tessel.cluster.KeyRules.AwaitedSitesEntryR\fawaitedSites\x1a?\n" +
 	"\x11ForeignHomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01:\x04\xf8\xf3(\a\"\xa3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
+	"\x12AcceptedHomesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
+	"\x11AwaitedSitesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01:\x04\xf8\xf3(\a\"\xd7\x01\n" +
 	"\bKeyHomes\x129\n" +
-	"\x05sites\x18\x01 \x03(\v2#.tessel.cluster.KeyHomes.SitesEntryR\x05sites\x1aV\n" +
+	"\x05sites\x18\x01 \x03(\v2#.tessel.cluster.KeyHomes.SitesEntryR\x05sites\x12\x18\n" +
+	"\aactions\x18\x02 \x03(\tR\aactions\x12\x18\n" +
+	"\asystems\x18\x03 \x03(\x06R\asystems\x1aV\n" +
 	"\n" +
 	"SitesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.SiteKeyHomesR\x05value:\x028\x01:\x04\xf8\xf3(\a\"\x8d\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.SiteKeyHomesR\x05value:\x028\x01:\x04\xf8\xf3(\a\"\xa9\x01\n" +
 	"\fSiteKeyHomes\x12=\n" +
-	"\x05homes\x18\x01 \x03(\v2'.tessel.cluster.SiteKeyHomes.HomesEntryR\x05homes\x1a8\n" +
+	"\x05homes\x18\x01 \x03(\v2'.tessel.cluster.SiteKeyHomes.HomesEntryR\x05homes\x12\x1a\n" +
+	"\baccepted\x18\x02 \x03(\tR\baccepted\x1a8\n" +
 	"\n" +
 	"HomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -203,25 +258,29 @@ func file_tessel_cluster_key_rules_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_key_rules_proto_rawDescData
 }
 
-var file_tessel_cluster_key_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tessel_cluster_key_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tessel_cluster_key_rules_proto_goTypes = []any{
 	(*KeyRules)(nil),     // 0: tessel.cluster.KeyRules
 	(*KeyHomes)(nil),     // 1: tessel.cluster.KeyHomes
 	(*SiteKeyHomes)(nil), // 2: tessel.cluster.SiteKeyHomes
 	nil,                  // 3: tessel.cluster.KeyRules.ForeignHomesEntry
-	nil,                  // 4: tessel.cluster.KeyHomes.SitesEntry
-	nil,                  // 5: tessel.cluster.SiteKeyHomes.HomesEntry
+	nil,                  // 4: tessel.cluster.KeyRules.AcceptedHomesEntry
+	nil,                  // 5: tessel.cluster.KeyRules.AwaitedSitesEntry
+	nil,                  // 6: tessel.cluster.KeyHomes.SitesEntry
+	nil,                  // 7: tessel.cluster.SiteKeyHomes.HomesEntry
 }
 var file_tessel_cluster_key_rules_proto_depIdxs = []int32{
 	3, // 0: tessel.cluster.KeyRules.foreign_homes:type_name -> tessel.cluster.KeyRules.ForeignHomesEntry
-	4, // 1: tessel.cluster.KeyHomes.sites:type_name -> tessel.cluster.KeyHomes.SitesEntry
-	5, // 2: tessel.cluster.SiteKeyHomes.homes:type_name -> tessel.cluster.SiteKeyHomes.HomesEntry
-	2, // 3: tessel.cluster.KeyHomes.SitesEntry.value:type_name -> tessel.cluster.SiteKeyHomes
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 1: tessel.cluster.KeyRules.accepted_homes:type_name -> tessel.cluster.KeyRules.AcceptedHomesEntry
+	5, // 2: tessel.cluster.KeyRules.awaited_sites:type_name -> tessel.cluster.KeyRules.AwaitedSitesEntry
+	6, // 3: tessel.cluster.KeyHomes.sites:type_name -> tessel.cluster.KeyHomes.SitesEntry
+	7, // 4: tessel.cluster.SiteKeyHomes.homes:type_name -> tessel.cluster.SiteKeyHomes.HomesEntry
+	2, // 5: tessel.cluster.KeyHomes.SitesEntry.value:type_name -> tessel.cluster.SiteKeyHomes
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_key_rules_proto_init() }
@@ -235,7 +294,7 @@ func file_tessel_cluster_key_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_key_rules_proto_rawDesc), len(file_tessel_cluster_key_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
