@@ -21,7 +21,7 @@ That was a mistake: a damaged `reach` is reported as damage.
 
 **Fix.** The position is flushed before the batch counts. The test above no longer leaves out a flipped bit or zeros straight after a power cut.
 
-**Cost.** A second flush for every batch. `BenchmarkFlush`, in three runs of each build in turn on a heavily loaded machine, in µs:
+**Cost.** A second flush for every batch, until [a copy took its place](../one-flush.md). `BenchmarkFlush`, in three runs of each build in turn on a heavily loaded machine, in µs:
 
 | Batch | One flush | Two |
 | --- | --- | --- |

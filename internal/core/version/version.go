@@ -61,6 +61,8 @@ const (
 	GivesOpinions = 7
 	// StampsUptime is that servers tell each other their uptimes, by which one that was rolled back finds out.
 	StampsUptime = 7
+	// CopiesBatches is that the log flushes a small batch once, together with a copy.
+	CopiesBatches = 7
 	// UsesSpares is that a step which only three of its shard's servers have is noted on a fourth.
 	UsesSpares = 7
 	// SavesVerdicts is that the site map says when a shard's replicas last decided without one of them.

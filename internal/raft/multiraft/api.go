@@ -131,6 +131,8 @@ type Config struct {
 	// LogBudget is how many bytes of log to keep before flushing machines and
 	// trimming. Zero means 512 MiB.
 	LogBudget int64
+	// KeepsFormat6, if set, says that version 6 may still open the log. It must be cheap, and any goroutine may call it.
+	KeepsFormat6 func() bool
 	// CopyRate is how many bytes a second the server's copies may move, in and out together. Zero means 64 MiB.
 	// It does not bind a copy without which a group cannot save.
 	CopyRate int

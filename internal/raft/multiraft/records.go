@@ -57,7 +57,7 @@ func openStore(config Config, onFlush func(), fatal func(error)) (*store, error)
 	s := &store{logs: map[GroupID]*groupLog{}, testimonies: map[GroupID]testimony{}}
 	walConfig := wal.Config{
 		FS: config.FS, Dir: config.FS.PathJoin(config.Dir, logFolder), OnFlush: onFlush, Fatal: fatal,
-		SegmentSize: min(config.LogBudget/segmentsPerBudget, maxSegmentSize),
+		SegmentSize: min(config.LogBudget/segmentsPerBudget, maxSegmentSize), KeepsFormat6: config.KeepsFormat6,
 	}
 	var err error
 	if s.wal, err = wal.Open(walConfig, s.replay); errors.Is(err, wal.ErrDamaged) || errors.Is(err, env.ErrUnreadable) {

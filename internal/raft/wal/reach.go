@@ -3,10 +3,12 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // The segments alone cannot show that their end is missing, or that their last batch was once whole.
@@ -16,12 +18,16 @@ import (
 //	previous, newest: (sequence:u64 size:u64), checksum:u32
 //
 // It never says more than is flushed, so it is true whenever it gets to the disk. The files
-// are flushed before the newest is used, and the position before a batch counts as flushed.
+// are flushed before the newest is used, and the position before a batch with no copy counts as flushed.
+//
+// If the position's top bit is set, the slots of copies.go follow in the next block. Version 6 cannot read that.
 const (
 	// ReachName is that file's name.
 	ReachName    = "reach"
 	flushedBytes = 12
 	reachBytes   = flushedBytes + 36
+	hasSlots     = 1 << 63
+	slotsOffset  = blockSize
 )
 
 // extent is a segment's file as it was made. The zero extent is no file.
@@ -34,6 +40,7 @@ type extent struct {
 type reach struct {
 	flushed          Position
 	previous, newest extent
+	slots            []slot
 }
 
 func summed(numbers ...uint64) (data []byte) {
@@ -49,26 +56,50 @@ func encodeFiles(previous, newest extent) []byte {
 
 // readReach returns nil if there is no such file.
 func (f folder) readReach() (*reach, error) {
-	file, err := f.fs.Open(f.path(ReachName))
+	data, err := readFile(f.fs, f.path(ReachName), nil)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
-	if err != nil {
-		return nil, err
-	}
-	if len(data) != reachBytes || !intact(data[:flushedBytes]) || !intact(data[flushedBytes:]) {
-		return nil, fmt.Errorf("%w: %s is unsound", ErrDamaged, f.path(ReachName))
+	unsound := fmt.Errorf("%w: %s is unsound", ErrDamaged, f.path(ReachName))
+	if len(data) < reachBytes || !intact(data[:flushedBytes]) || !intact(data[flushedBytes:reachBytes]) {
+		return nil, unsound
 	}
 	extentAt := func(at int) extent { return extent{order.Uint64(data[at:]), int64(order.Uint64(data[at+8:]))} }
-	return &reach{Position(order.Uint64(data)), extentAt(flushedBytes), extentAt(flushedBytes + 16)}, nil
+	r := &reach{flushed: Position(order.Uint64(data) &^ hasSlots), previous: extentAt(flushedBytes), newest: extentAt(flushedBytes + 16)}
+	if order.Uint64(data)&hasSlots == 0 {
+		return r, nil
+	} else if len(data) != slotsOffset+slots*slotSize {
+		return nil, unsound
+	}
+	r.slots = slices.Collect(slices.Chunk(slot(data[slotsOffset:]), slotSize))
+	return r, nil
+}
+
+// checkEnd fails if a batch may have counted at or after the end of what is left of the log.
+func (r *reach) checkEnd(end Position) error {
+	if end < r.flushed {
+		return flushedFurther(end, r.flushed)
+	}
+	for _, s := range r.slots {
+		if err := s.checkEnd(end); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func flushedFurther(end, flushed Position) error {
+	return fmt.Errorf("%w: it ends at position %d, and was flushed up to %d", ErrDamaged, end, flushed)
 }
 
 // reachFile keeps the file up to date.
-type reachFile struct{ vfs.File }
+type reachFile struct {
+	file vfs.File
+	// copier is nil until the file has slots. It belongs to the goroutine that flushes batches.
+	copier *copier
+}
 
 // openReach replaces the file, and opens it.
 func (f folder) openReach(r reach) (*reachFile, error) {
@@ -86,13 +117,38 @@ func (f folder) openReach(r reach) (*reachFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &reachFile{file}, nil
+	return &reachFile{file: file}, nil
 }
 
 func (r *reachFile) setFiles(previous, newest extent) error {
-	return writeFlushed(r.File, encodeFiles(previous, newest), flushedBytes)
+	return writeFlushed(r.file, encodeFiles(previous, newest), flushedBytes)
 }
 
 func (r *reachFile) setFlushed(at Position) error {
-	return writeFlushed(r.File, summed(uint64(at)), 0)
+	if r.copier != nil {
+		at |= hasSlots
+	}
+	return writeFlushed(r.file, summed(uint64(at)), 0)
+}
+
+// addSlots extends the file where it is, since its inode shows whether the folder is a copy. It says so only once they are flushed.
+func (r *reachFile) addSlots(f folder, flushed Position) error {
+	direct, err := f.fs.OpenReadWrite(f.path(ReachName), env.DirectWrites)
+	if err != nil {
+		return err
+	}
+	r.copier = newCopier(direct)
+	blank := make([]byte, slots*slotSize)
+	fillSlot(blank, flushed, nil, nil)
+	if err := writeFlushed(direct, blank, slotsOffset); err != nil {
+		return err
+	}
+	return r.setFlushed(flushed)
+}
+
+func (r *reachFile) Close() (err error) {
+	if r.copier != nil {
+		err = r.copier.close()
+	}
+	return errors.Join(err, r.file.Close())
 }

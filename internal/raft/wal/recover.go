@@ -30,6 +30,16 @@ type recovery struct {
 	// sizes has every segment's, and needsReach says that one of them was made beside that file.
 	sizes      map[uint64]int64
 	needsReach bool
+	// known is nil if the log has no such file.
+	known *reach
+	// copies are those that are whole, and mends those that a segment lacked.
+	copies []batchCopy
+	mends  []mend
+}
+
+type mend struct {
+	*segment
+	copy batchCopy
 }
 
 func recoverSegments(config Config, replay func(Ref, []byte) error) (*segments, Position, error) {
@@ -56,6 +66,9 @@ func (r *recovery) readAll() error {
 	if err != nil {
 		return err
 	}
+	if err := r.readCopies(); err != nil {
+		return err
+	}
 	slices.Sort(names)
 	var loads []*segmentLoad
 	for _, name := range names {
@@ -79,6 +92,18 @@ func (r *recovery) readAll() error {
 		}
 	}
 	return r.checkEnd()
+}
+
+func (r *recovery) readCopies() (err error) {
+	if r.known, err = r.readReach(); r.known == nil {
+		return err
+	}
+	for _, s := range r.known.slots {
+		if c, ok := s.whole(); ok {
+			r.copies = append(r.copies, c)
+		}
+	}
+	return nil
 }
 
 // segmentLoad brings a segment's file into memory.
@@ -111,16 +136,14 @@ func readFile(fs vfs.FS, path string, spare []byte) ([]byte, error) {
 
 // checkEnd fails if the log is known to have gone further than what is left of it.
 func (r *recovery) checkEnd() error {
-	known, err := r.readReach()
-	switch {
-	case err != nil:
-		return err
-	case known == nil && r.needsReach:
+	known := r.known
+	if known == nil && r.needsReach {
 		return fmt.Errorf("%w: %s is missing", ErrDamaged, r.path(ReachName))
-	case known == nil:
+	} else if known == nil {
 		return nil
-	case r.end < known.flushed:
-		return fmt.Errorf("%w: it ends at position %d, and was flushed up to %d", ErrDamaged, r.end, known.flushed)
+	}
+	if err := known.checkEnd(r.end); err != nil {
+		return err
 	}
 	needed := []extent{known.newest}
 	// Once the newest is in use the previous may be trimmed, and the positions show any gap.
@@ -138,6 +161,13 @@ func (r *recovery) checkEnd() error {
 // startSegment leaves the old segments as they are, so that the remains of a
 // torn batch never mix with new ones.
 func (r *recovery) startSegment() error {
+	for _, m := range r.mends {
+		if slices.Contains(r.used, m.segment) {
+			if err := writeFlushed(m.file, m.copy.batch, int64(m.copy.offset)); err != nil {
+				return err
+			}
+		}
+	}
 	err := r.rewriteLastBatch()
 	if err != nil {
 		return err
@@ -200,6 +230,12 @@ func (r *recovery) readBatches(s *segment, data []byte) (_ int, err error) {
 		return 0, err
 	}
 	r.sizes[s.sequence], r.needsReach = s.size, r.needsReach || made > 1
+	for _, c := range r.copies {
+		var mended bool
+		if data, mended = c.mend(data, s.salt); mended {
+			r.mends = append(r.mends, mend{s, c})
+		}
+	}
 	data = data[segmentHeaderSize:]
 	var last []byte
 	for length := 0; ; {

@@ -38,9 +38,11 @@ type owner struct {
 	fatal   chan error
 }
 
-func open(fs vfs.FS) (*owner, error) {
+func open(fs vfs.FS) (*owner, error) { return openWith(Config{FS: fs}) }
+
+func openWith(config Config) (*owner, error) {
 	o := &owner{flushes: make(chan struct{}, 1), fatal: make(chan error, 2)}
-	config := Config{FS: fs, Dir: dir, OnFlush: func() { o.flushes <- struct{}{} }, Fatal: func(err error) { o.fatal <- err }}
+	config.Dir, config.OnFlush, config.Fatal = dir, func() { o.flushes <- struct{}{} }, func(err error) { o.fatal <- err }
 	var err error
 	o.Log, err = Open(config, func(ref Ref, data []byte) error {
 		o.records = append(o.records, record{ref, bytes.Clone(data)})
@@ -70,7 +72,7 @@ func (o *owner) commit(sizes ...int) {
 }
 
 func batches() *rapid.Generator[[][]int] {
-	size := rapid.OneOf(rapid.IntRange(0, 100), rapid.IntRange(0, 20_000), rapid.Just(minSegmentSize+1))
+	size := rapid.OneOf(rapid.IntRange(0, 100), rapid.IntRange(0, 20_000), rapid.SampledFrom([]int{minSegmentSize + 1, maxCopied}))
 	return rapid.SliceOfN(rapid.SliceOfN(size, 1, 3), 2, 12)
 }
 
@@ -80,6 +82,27 @@ func requireSame(t require.TestingT, want, got []record) {
 		require.Equal(t, want[i].ref, got[i].ref)
 		require.True(t, bytes.Equal(want[i].data, got[i].data), "record at %d differs", want[i].ref.At)
 	}
+}
+
+// requireMendedOrNoticed opens a damaged log, and reports whether it was mended. Only one with copies can be.
+func requireMendedOrNoticed(t require.TestingT, fs vfs.FS, written []record, format6 bool) (mended bool) {
+	names := segmentNames(t, fs)
+	o, err := open(fs)
+	if err != nil {
+		require.ErrorIs(t, err, ErrDamaged)
+		require.Equal(t, names, segmentNames(t, fs))
+		return false
+	}
+	require.NoError(t, o.Close())
+	require.False(t, format6, "the damage was not noticed")
+	requireSame(t, written, o.records)
+	return true
+}
+
+func mustOpenAs(t require.TestingT, fs vfs.FS, format6 bool) *owner {
+	o, err := openWith(Config{FS: fs, KeepsFormat6: func() bool { return format6 }})
+	require.NoError(t, err)
+	return o
 }
 
 func segmentNames(t require.TestingT, fs vfs.FS) []string {
@@ -119,7 +142,9 @@ func TestPowerCutKeepsWholeBatchesAndAllThatWereFlushed(t *testing.T) {
 		for range 2 {
 			var mu sync.Mutex
 			now, cuts := from, []cut{{from.fs.CrashClone(vfs.CrashCloneCfg{}), from.flushed, from.trimmed}}
-			o := mustOpen(t, watch(from.fs, func(op errorfs.Op) error {
+			var finished atomic.Bool
+			finished.Store(random.IntN(2) == 0)
+			o, err := openWith(Config{KeepsFormat6: func() bool { return !finished.Load() }, FS: watch(from.fs, func(op errorfs.Op) error {
 				mu.Lock()
 				defer mu.Unlock()
 				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && random.IntN(6) == 0 {
@@ -127,13 +152,15 @@ func TestPowerCutKeepsWholeBatchesAndAllThatWereFlushed(t *testing.T) {
 					cuts = append(cuts, cut{from.fs.CrashClone(config), now.flushed, now.trimmed})
 				}
 				return nil
-			}))
+			})})
+			require.NoError(t, err)
 			ends := []Position{from.flushed, o.End()}
 			for _, sizes := range batches().Draw(t, "batches") {
 				trim := max(now.trimmed, o.End()/4*Position(rapid.IntRange(0, 4).Draw(t, "trim")))
 				o.Trim(trim)
 				mu.Lock()
 				now.trimmed = trim
+				finished.CompareAndSwap(false, random.IntN(4) == 0)
 				mu.Unlock()
 				o.commit(sizes...)
 				mu.Lock()
@@ -165,13 +192,13 @@ func checkCut(t *rapid.T, c cut, written []record, ends []Position) {
 
 func TestDamageBeforeTheLastBatchIsNeverTakenForATornTail(t *testing.T) {
 	proptest.Check(t, func(t *rapid.T) {
-		fs := vfs.NewMem()
-		o := mustOpen(t, fs)
+		fs, format6 := vfs.NewMem(), rapid.Bool().Draw(t, "format 6")
+		o := mustOpenAs(t, fs, format6)
 		var lastBatch Position
 		for _, sizes := range batches().Draw(t, "batches") {
 			if rapid.IntRange(0, 4).Draw(t, "reopen") == 0 {
 				require.NoError(t, o.Close())
-				o = mustOpen(t, fs)
+				o = mustOpenAs(t, fs, format6)
 			}
 			lastBatch = o.End()
 			o.commit(sizes...)
@@ -186,10 +213,7 @@ func TestDamageBeforeTheLastBatchIsNeverTakenForATornTail(t *testing.T) {
 			clear(hit)
 			hit[0] = first ^ 1<<(length%8)
 		})
-		names := segmentNames(t, fs)
-		_, err := open(fs)
-		require.ErrorIs(t, err, ErrDamaged)
-		require.Equal(t, names, segmentNames(t, fs))
+		requireMendedOrNoticed(t, fs, o.records, format6)
 	})
 }
 
@@ -360,34 +384,33 @@ var endHarms = map[string]func(t *testing.T, fs vfs.FS, path string, lastByte in
 func TestAFlushedEndThatIsSpoiledIsNeverTakenForATornWrite(t *testing.T) {
 	for name, harm := range endHarms {
 		for _, stop := range []string{"a kill", "a power cut", "a power cut a second later"} {
-			for _, size := range []int{10, minSegmentSize * 3 / 4} { // The larger has a next file made ready.
-				t.Run(fmt.Sprint(name, " after ", stop, size), func(t *testing.T) {
-					synctest.Test(t, func(t *testing.T) {
-						fs := vfs.NewCrashableMem()
-						o := mustOpen(t, fs)
-						o.commit(10)
-						require.NoError(t, o.Close())
-						o = mustOpen(t, fs)
-						o.commit(size)
-						synctest.Wait()
-						left := vfs.CrashCloneCfg{}
-						if stop == "a kill" {
-							left = vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}
-						} else if stop != "a power cut" {
-							time.Sleep(time.Second)
-						}
-						disk := fs.CrashClone(left)
-						require.NoError(t, o.Close())
-
-						s := o.segments.used[len(o.segments.used)-1]
-						harm(t, disk, o.segments.pathOf(s.sequence), s.offset(o.End())-1)
-						o, err := open(disk)
-						if err == nil {
+			for _, size := range []int{10, minSegmentSize * 3 / 4, maxCopied} { // The larger have a next file made ready.
+				for _, format6 := range []bool{true, false} {
+					t.Run(fmt.Sprint(name, " after ", stop, size, format6), func(t *testing.T) {
+						synctest.Test(t, func(t *testing.T) {
+							fs := vfs.NewCrashableMem()
+							o := mustOpenAs(t, fs, format6)
+							o.commit(10)
 							require.NoError(t, o.Close())
-						}
-						require.ErrorIs(t, err, ErrDamaged)
+							o = mustOpenAs(t, fs, format6)
+							o.commit(size)
+							synctest.Wait()
+							left := vfs.CrashCloneCfg{}
+							if stop == "a kill" {
+								left = vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}
+							} else if stop != "a power cut" {
+								time.Sleep(time.Second)
+							}
+							disk := fs.CrashClone(left)
+							require.NoError(t, o.Close())
+
+							s := o.segments.used[len(o.segments.used)-1]
+							harm(t, disk, o.segments.pathOf(s.sequence), s.offset(o.End())-1)
+							mendable := !format6 && size < maxCopied && (name == "a flipped bit" || name == "zeros")
+							require.Equal(t, mendable, requireMendedOrNoticed(t, disk, o.records, format6))
+						})
 					})
-				})
+				}
 			}
 		}
 	}
