@@ -32,7 +32,11 @@ type Append struct {
 	ExpectedPosition *uint64 `protobuf:"varint,2,opt,name=expected_position,json=expectedPosition,proto3,oneof" json:"expected_position,omitempty"`
 	Commitments      []*Call `protobuf:"bytes,3,rep,name=commitments,proto3" json:"commitments,omitempty"`
 	// Makes this the subject's last step. It is refused while a commitment is unsettled.
-	Retire        bool `protobuf:"varint,4,opt,name=retire,proto3" json:"retire,omitempty"`
+	Retire bool `protobuf:"varint,4,opt,name=retire,proto3" json:"retire,omitempty"`
+	// Sets these of the subject's labels, and leaves the others. An empty value removes one.
+	Labels map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Sets the subject's due time, or clears it if it has no time.
+	Due           *Due `protobuf:"bytes,6,opt,name=due,proto3" json:"due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +97,20 @@ func (x *Append) GetRetire() bool {
 		return x.Retire
 	}
 	return false
+}
+
+func (x *Append) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Append) GetDue() *Due {
+	if x != nil {
+		return x.Due
+	}
+	return nil
 }
 
 // Call is a commitment to send one HTTP request.
@@ -213,12 +231,17 @@ var File_tessel_v1_append_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_append_proto_rawDesc = "" +
 	"\n" +
-	"\x16tessel/v1/append.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xcb\x01\n" +
+	"\x16tessel/v1/append.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/labels.proto\x1a\x15tessel/v1/since.proto\"\xeb\x02\n" +
 	"\x06Append\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.tessel.v1.EventR\x06events\x120\n" +
 	"\x11expected_position\x18\x02 \x01(\x04H\x00R\x10expectedPosition\x88\x01\x01\x121\n" +
 	"\vcommitments\x18\x03 \x03(\v2\x0f.tessel.v1.CallR\vcommitments\x12\x1c\n" +
-	"\x06retire\x18\x04 \x01(\bB\x04\xf8\xf3(\x05R\x06retireB\x14\n" +
+	"\x06retire\x18\x04 \x01(\bB\x04\xf8\xf3(\x05R\x06retire\x12;\n" +
+	"\x06labels\x18\x05 \x03(\v2\x1d.tessel.v1.Append.LabelsEntryB\x04\xf8\xf3(\aR\x06labels\x12&\n" +
+	"\x03due\x18\x06 \x01(\v2\x0e.tessel.v1.DueB\x04\xf8\xf3(\aR\x03due\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x14\n" +
 	"\x12_expected_position\"\xfb\x02\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
@@ -243,24 +266,28 @@ func file_tessel_v1_append_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_append_proto_rawDescData
 }
 
-var file_tessel_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tessel_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_tessel_v1_append_proto_goTypes = []any{
 	(*Append)(nil),                // 0: tessel.v1.Append
 	(*Call)(nil),                  // 1: tessel.v1.Call
-	(*Event)(nil),                 // 2: tessel.v1.Event
-	(*timestamppb.Timestamp)(nil), // 3: google.protobuf.Timestamp
+	nil,                           // 2: tessel.v1.Append.LabelsEntry
+	(*Event)(nil),                 // 3: tessel.v1.Event
+	(*Due)(nil),                   // 4: tessel.v1.Due
+	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
 }
 var file_tessel_v1_append_proto_depIdxs = []int32{
-	2, // 0: tessel.v1.Append.events:type_name -> tessel.v1.Event
+	3, // 0: tessel.v1.Append.events:type_name -> tessel.v1.Event
 	1, // 1: tessel.v1.Append.commitments:type_name -> tessel.v1.Call
-	3, // 2: tessel.v1.Call.deadline:type_name -> google.protobuf.Timestamp
-	3, // 3: tessel.v1.Call.earliest_start:type_name -> google.protobuf.Timestamp
-	3, // 4: tessel.v1.Call.latest_start:type_name -> google.protobuf.Timestamp
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 2: tessel.v1.Append.labels:type_name -> tessel.v1.Append.LabelsEntry
+	4, // 3: tessel.v1.Append.due:type_name -> tessel.v1.Due
+	5, // 4: tessel.v1.Call.deadline:type_name -> google.protobuf.Timestamp
+	5, // 5: tessel.v1.Call.earliest_start:type_name -> google.protobuf.Timestamp
+	5, // 6: tessel.v1.Call.latest_start:type_name -> google.protobuf.Timestamp
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_append_proto_init() }
@@ -269,6 +296,7 @@ func file_tessel_v1_append_proto_init() {
 		return
 	}
 	file_tessel_v1_journal_proto_init()
+	file_tessel_v1_labels_proto_init()
 	file_tessel_v1_since_proto_init()
 	file_tessel_v1_append_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
@@ -277,7 +305,7 @@ func file_tessel_v1_append_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_append_proto_rawDesc), len(file_tessel_v1_append_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

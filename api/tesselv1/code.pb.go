@@ -96,9 +96,11 @@ type KindCode struct {
 	// The version that it writes of each.
 	Writes []*Form `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
 	// Its commands, under each of their names, in order. Empty if the host does not say.
-	Commands      []string `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Commands []string `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	// Messages to its retired subjects are counted, and not parked.
+	DropsLateMessages bool `protobuf:"varint,730,opt,name=drops_late_messages,json=dropsLateMessages,proto3" json:"drops_late_messages,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *KindCode) Reset() {
@@ -164,6 +166,13 @@ func (x *KindCode) GetCommands() []string {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *KindCode) GetDropsLateMessages() bool {
+	if x != nil {
+		return x.DropsLateMessages
+	}
+	return false
 }
 
 // Form is one version of an event, or of an action's payload. Lists of forms are
@@ -394,13 +403,14 @@ const file_tessel_v1_code_proto_rawDesc = "" +
 	"\x04Code\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12)\n" +
-	"\x05kinds\x18\x03 \x03(\v2\x13.tessel.v1.KindCodeR\x05kinds\"\xb1\x01\n" +
+	"\x05kinds\x18\x03 \x03(\v2\x13.tessel.v1.KindCodeR\x05kinds\"\xec\x01\n" +
 	"\bKindCode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\treads_all\x18\x02 \x01(\bR\breadsAll\x12%\n" +
 	"\x05reads\x18\x03 \x03(\v2\x0f.tessel.v1.FormR\x05reads\x12'\n" +
 	"\x06writes\x18\x04 \x03(\v2\x0f.tessel.v1.FormR\x06writes\x12$\n" +
-	"\bcommands\x18\x05 \x03(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\bcommands\"L\n" +
+	"\bcommands\x18\x05 \x03(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\bcommands\x129\n" +
+	"\x13drops_late_messages\x18\xda\x05 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\x11dropsLateMessages\"L\n" +
 	"\x04Form\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x16\n" +

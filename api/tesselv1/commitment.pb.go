@@ -1319,7 +1319,9 @@ type Settlement struct {
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Data   []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"` // What the outside system answered.
 	// In a ruling that cancels: lost steps may have acted on the failure, so what the subject does next is an echo.
-	KeepsEcho     bool `protobuf:"varint,433,opt,name=keeps_echo,json=keepsEcho,proto3" json:"keeps_echo,omitempty"`
+	KeepsEcho bool `protobuf:"varint,433,opt,name=keeps_echo,json=keepsEcho,proto3" json:"keeps_echo,omitempty"`
+	// In a ruling that cancels: the action never started, so it has not failed.
+	NotStarted    bool `protobuf:"varint,730,opt,name=not_started,json=notStarted,proto3" json:"not_started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1392,6 +1394,13 @@ func (x *Settlement) GetData() []byte {
 func (x *Settlement) GetKeepsEcho() bool {
 	if x != nil {
 		return x.KeepsEcho
+	}
+	return false
+}
+
+func (x *Settlement) GetNotStarted() bool {
+	if x != nil {
+		return x.NotStarted
 	}
 	return false
 }
@@ -2079,7 +2088,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\aRelease\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xc8\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xf0\x01\n" +
 	"\n" +
 	"Settlement\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.tessel.v1.CommitmentStateR\x05state\x12&\n" +
@@ -2088,7 +2097,9 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12$\n" +
 	"\n" +
-	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEcho\"\xfd\t\n" +
+	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEcho\x12&\n" +
+	"\vnot_started\x18\xda\x05 \x01(\bB\x04\xf8\xf3(\aR\n" +
+	"notStarted\"\xfd\t\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +

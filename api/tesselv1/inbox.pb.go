@@ -44,6 +44,7 @@ type InboxItem struct {
 	//	*InboxItem_EndEcho
 	//	*InboxItem_Silence
 	//	*InboxItem_OvertakenRuling
+	//	*InboxItem_Discarded
 	Item isInboxItem_Item `protobuf_oneof:"item"`
 	// As in Entry.
 	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
@@ -230,6 +231,15 @@ func (x *InboxItem) GetOvertakenRuling() *OvertakenRuling {
 	return nil
 }
 
+func (x *InboxItem) GetDiscarded() *DiscardedMessages {
+	if x != nil {
+		if x, ok := x.Item.(*InboxItem_Discarded); ok {
+			return x.Discarded
+		}
+	}
+	return nil
+}
+
 func (x *InboxItem) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
@@ -334,6 +344,11 @@ type InboxItem_OvertakenRuling struct {
 	OvertakenRuling *OvertakenRuling `protobuf:"bytes,700,opt,name=overtaken_ruling,json=overtakenRuling,proto3,oneof"`
 }
 
+type InboxItem_Discarded struct {
+	// So does this.
+	Discarded *DiscardedMessages `protobuf:"bytes,732,opt,name=discarded,proto3,oneof"`
+}
+
 func (*InboxItem_Request) isInboxItem_Item() {}
 
 func (*InboxItem_Message) isInboxItem_Item() {}
@@ -361,6 +376,8 @@ func (*InboxItem_EndEcho) isInboxItem_Item() {}
 func (*InboxItem_Silence) isInboxItem_Item() {}
 
 func (*InboxItem_OvertakenRuling) isInboxItem_Item() {}
+
+func (*InboxItem_Discarded) isInboxItem_Item() {}
 
 // HandlerRetry asks for a commitment's failed handler to run again. It counts only while the commitment has so many failures.
 type HandlerRetry struct {
@@ -1344,7 +1361,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xca\a\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\x8f\b\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -1361,7 +1378,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\rhandler_retry\x18\r \x01(\v2\x17.tessel.v1.HandlerRetryH\x00R\fhandlerRetry\x123\n" +
 	"\bend_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingH\x00R\aendEcho\x124\n" +
 	"\asilence\x18\x0e \x01(\v2\x12.tessel.v1.SilenceB\x04\xf8\xf3(\x05H\x00R\asilence\x12N\n" +
-	"\x10overtaken_ruling\x18\xbc\x05 \x01(\v2\x1a.tessel.v1.OvertakenRulingB\x04\xf8\xf3(\aH\x00R\x0fovertakenRuling\x12\x17\n" +
+	"\x10overtaken_ruling\x18\xbc\x05 \x01(\v2\x1a.tessel.v1.OvertakenRulingB\x04\xf8\xf3(\aH\x00R\x0fovertakenRuling\x12C\n" +
+	"\tdiscarded\x18\xdc\x05 \x01(\v2\x1c.tessel.v1.DiscardedMessagesB\x04\xf8\xf3(\aH\x00R\tdiscarded\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12\x1f\n" +
 	"\vanswered_at\x18\f \x01(\x04R\n" +
@@ -1487,16 +1505,17 @@ var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*RunEnded)(nil),              // 13: tessel.v1.RunEnded
 	(*EchoEnding)(nil),            // 14: tessel.v1.EchoEnding
 	(*OvertakenRuling)(nil),       // 15: tessel.v1.OvertakenRuling
-	(*Refusal)(nil),               // 16: tessel.v1.Refusal
-	(*RequestID)(nil),             // 17: tessel.v1.RequestID
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
-	(*Timer)(nil),                 // 19: tessel.v1.Timer
-	(*Uptime)(nil),                // 20: tessel.v1.Uptime
-	(*Release)(nil),               // 21: tessel.v1.Release
-	(*Settlement)(nil),            // 22: tessel.v1.Settlement
-	(*Acceptance)(nil),            // 23: tessel.v1.Acceptance
-	(*OutsideReport)(nil),         // 24: tessel.v1.OutsideReport
-	(*HandOver)(nil),              // 25: tessel.v1.HandOver
+	(*DiscardedMessages)(nil),     // 16: tessel.v1.DiscardedMessages
+	(*Refusal)(nil),               // 17: tessel.v1.Refusal
+	(*RequestID)(nil),             // 18: tessel.v1.RequestID
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*Timer)(nil),                 // 20: tessel.v1.Timer
+	(*Uptime)(nil),                // 21: tessel.v1.Uptime
+	(*Release)(nil),               // 22: tessel.v1.Release
+	(*Settlement)(nil),            // 23: tessel.v1.Settlement
+	(*Acceptance)(nil),            // 24: tessel.v1.Acceptance
+	(*OutsideReport)(nil),         // 25: tessel.v1.OutsideReport
+	(*HandOver)(nil),              // 26: tessel.v1.HandOver
 }
 var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	2,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
@@ -1512,25 +1531,26 @@ var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	14, // 10: tessel.v1.InboxItem.end_echo:type_name -> tessel.v1.EchoEnding
 	8,  // 11: tessel.v1.InboxItem.silence:type_name -> tessel.v1.Silence
 	15, // 12: tessel.v1.InboxItem.overtaken_ruling:type_name -> tessel.v1.OvertakenRuling
-	16, // 13: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
-	17, // 14: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
-	18, // 15: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
-	19, // 16: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
-	20, // 17: tessel.v1.SetTimer.undated:type_name -> tessel.v1.Uptime
-	21, // 18: tessel.v1.Report.release:type_name -> tessel.v1.Release
-	22, // 19: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	23, // 20: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
-	24, // 21: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
-	7,  // 22: tessel.v1.Report.checked:type_name -> tessel.v1.Checked
-	18, // 23: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
-	22, // 24: tessel.v1.Checked.ending:type_name -> tessel.v1.Settlement
-	22, // 25: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	25, // 26: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	16, // 13: tessel.v1.InboxItem.discarded:type_name -> tessel.v1.DiscardedMessages
+	17, // 14: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
+	18, // 15: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
+	19, // 16: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
+	20, // 17: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
+	21, // 18: tessel.v1.SetTimer.undated:type_name -> tessel.v1.Uptime
+	22, // 19: tessel.v1.Report.release:type_name -> tessel.v1.Release
+	23, // 20: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
+	24, // 21: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
+	25, // 22: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
+	7,  // 23: tessel.v1.Report.checked:type_name -> tessel.v1.Checked
+	19, // 24: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
+	23, // 25: tessel.v1.Checked.ending:type_name -> tessel.v1.Settlement
+	23, // 26: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	26, // 27: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }
@@ -1540,6 +1560,7 @@ func file_tessel_v1_inbox_proto_init() {
 	}
 	file_tessel_v1_commitment_proto_init()
 	file_tessel_v1_journal_proto_init()
+	file_tessel_v1_mail_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_since_proto_init()
 	file_tessel_v1_inbox_proto_msgTypes[0].OneofWrappers = []any{
@@ -1557,6 +1578,7 @@ func file_tessel_v1_inbox_proto_init() {
 		(*InboxItem_EndEcho)(nil),
 		(*InboxItem_Silence)(nil),
 		(*InboxItem_OvertakenRuling)(nil),
+		(*InboxItem_Discarded)(nil),
 	}
 	file_tessel_v1_inbox_proto_msgTypes[6].OneofWrappers = []any{
 		(*Report_Settled)(nil),

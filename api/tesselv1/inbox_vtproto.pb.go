@@ -175,6 +175,15 @@ func (m *InboxItem_OvertakenRuling) CloneVT() isInboxItem_Item {
 	return r
 }
 
+func (m *InboxItem_Discarded) CloneVT() isInboxItem_Item {
+	if m == nil {
+		return (*InboxItem_Discarded)(nil)
+	}
+	r := new(InboxItem_Discarded)
+	r.Discarded = m.Discarded.CloneVT()
+	return r
+}
+
 func (m *HandlerRetry) CloneVT() *HandlerRetry {
 	if m == nil {
 		return (*HandlerRetry)(nil)
@@ -907,6 +916,33 @@ func (m *InboxItem_OvertakenRuling) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
 		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *InboxItem_Discarded) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *InboxItem_Discarded) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Discarded != nil {
+		size, err := m.Discarded.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xe2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2d
 		i--
 		dAtA[i] = 0xe2
 	}
@@ -2033,6 +2069,20 @@ func (m *InboxItem_OvertakenRuling) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *InboxItem_Discarded) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Discarded != nil {
+		l = m.Discarded.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *HandlerRetry) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3151,6 +3201,47 @@ func (m *InboxItem) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Item = &InboxItem_OvertakenRuling{OvertakenRuling: v}
+			}
+			iNdEx = postIndex
+		case 732:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Discarded", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Item.(*InboxItem_Discarded); ok {
+				if err := oneof.Discarded.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &DiscardedMessages{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Item = &InboxItem_Discarded{Discarded: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -6077,6 +6168,47 @@ func (m *InboxItem) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Item = &InboxItem_OvertakenRuling{OvertakenRuling: v}
+			}
+			iNdEx = postIndex
+		case 732:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Discarded", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Item.(*InboxItem_Discarded); ok {
+				if err := oneof.Discarded.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &DiscardedMessages{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Item = &InboxItem_Discarded{Discarded: v}
 			}
 			iNdEx = postIndex
 		default:

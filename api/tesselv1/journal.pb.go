@@ -119,7 +119,13 @@ type Entry struct {
 	// Rulings that were accepted, and had no effect.
 	OvertakenRulings []*OvertakenRuling `protobuf:"bytes,700,rep,name=overtaken_rulings,json=overtakenRulings,proto3" json:"overtaken_rulings,omitempty"`
 	// Set if a tractor had rebooted, and not heard its site since. The step was then taken at `time` or later.
-	Undated       *Uptime `protobuf:"bytes,701,opt,name=undated,proto3" json:"undated,omitempty"`
+	Undated *Uptime `protobuf:"bytes,701,opt,name=undated,proto3" json:"undated,omitempty"`
+	// The labels that the step sets or removes, in order.
+	Labels []*Label `protobuf:"bytes,730,rep,name=labels,proto3" json:"labels,omitempty"`
+	// Set if the step sets or clears its subject's due time.
+	Due *Due `protobuf:"bytes,731,opt,name=due,proto3" json:"due,omitempty"`
+	// Set if the step records that an operator discarded some of its subject's messages.
+	Discarded     *DiscardedMessages `protobuf:"bytes,732,opt,name=discarded,proto3" json:"discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +310,27 @@ func (x *Entry) GetOvertakenRulings() []*OvertakenRuling {
 func (x *Entry) GetUndated() *Uptime {
 	if x != nil {
 		return x.Undated
+	}
+	return nil
+}
+
+func (x *Entry) GetLabels() []*Label {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Entry) GetDue() *Due {
+	if x != nil {
+		return x.Due
+	}
+	return nil
+}
+
+func (x *Entry) GetDiscarded() *DiscardedMessages {
+	if x != nil {
+		return x.Discarded
 	}
 	return nil
 }
@@ -1405,7 +1432,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xb9\a\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x16tessel/v1/labels.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xe2\b\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1429,7 +1456,10 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\bnew_form\x18M \x01(\bR\anewForm\x123\n" +
 	"\tends_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingR\bendsEcho\x12R\n" +
 	"\x11overtaken_rulings\x18\xbc\x05 \x03(\v2\x1a.tessel.v1.OvertakenRulingB\b\xf8\xf3(\a\x80\xf4(\x01R\x10overtakenRulings\x126\n" +
-	"\aundated\x18\xbd\x05 \x01(\v2\x11.tessel.v1.UptimeB\b\xf8\xf3(\a\x80\xf4(\x01R\aundated\"n\n" +
+	"\aundated\x18\xbd\x05 \x01(\v2\x11.tessel.v1.UptimeB\b\xf8\xf3(\a\x80\xf4(\x01R\aundated\x123\n" +
+	"\x06labels\x18\xda\x05 \x03(\v2\x10.tessel.v1.LabelB\b\xf8\xf3(\a\x80\xf4(\x01R\x06labels\x12+\n" +
+	"\x03due\x18\xdb\x05 \x01(\v2\x0e.tessel.v1.DueB\b\xf8\xf3(\a\x80\xf4(\x01R\x03due\x12E\n" +
+	"\tdiscarded\x18\xdc\x05 \x01(\v2\x1c.tessel.v1.DiscardedMessagesB\b\xf8\xf3(\a\x80\xf4(\x01R\tdiscarded\"n\n" +
 	"\x0fOvertakenRuling\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
@@ -1560,9 +1590,12 @@ var file_tessel_v1_journal_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
 	(*CommitmentChange)(nil),      // 19: tessel.v1.CommitmentChange
 	(*Uptime)(nil),                // 20: tessel.v1.Uptime
-	(*Settlement)(nil),            // 21: tessel.v1.Settlement
-	(*RequestID)(nil),             // 22: tessel.v1.RequestID
-	(*Refusal)(nil),               // 23: tessel.v1.Refusal
+	(*Label)(nil),                 // 21: tessel.v1.Label
+	(*Due)(nil),                   // 22: tessel.v1.Due
+	(*DiscardedMessages)(nil),     // 23: tessel.v1.DiscardedMessages
+	(*Settlement)(nil),            // 24: tessel.v1.Settlement
+	(*RequestID)(nil),             // 25: tessel.v1.RequestID
+	(*Refusal)(nil),               // 26: tessel.v1.Refusal
 }
 var file_tessel_v1_journal_proto_depIdxs = []int32{
 	18, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
@@ -1579,23 +1612,26 @@ var file_tessel_v1_journal_proto_depIdxs = []int32{
 	4,  // 11: tessel.v1.Entry.ends_echo:type_name -> tessel.v1.EchoEnding
 	2,  // 12: tessel.v1.Entry.overtaken_rulings:type_name -> tessel.v1.OvertakenRuling
 	20, // 13: tessel.v1.Entry.undated:type_name -> tessel.v1.Uptime
-	21, // 14: tessel.v1.OvertakenRuling.settlement:type_name -> tessel.v1.Settlement
-	1,  // 15: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
-	8,  // 16: tessel.v1.Begin.host:type_name -> tessel.v1.Host
-	0,  // 17: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
-	22, // 18: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
-	23, // 19: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
-	11, // 20: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
-	22, // 21: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
-	23, // 22: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
-	18, // 23: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
-	15, // 24: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
-	17, // 25: tessel.v1.Snapshot.provenance:type_name -> tessel.v1.Provenance
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	21, // 14: tessel.v1.Entry.labels:type_name -> tessel.v1.Label
+	22, // 15: tessel.v1.Entry.due:type_name -> tessel.v1.Due
+	23, // 16: tessel.v1.Entry.discarded:type_name -> tessel.v1.DiscardedMessages
+	24, // 17: tessel.v1.OvertakenRuling.settlement:type_name -> tessel.v1.Settlement
+	1,  // 18: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
+	8,  // 19: tessel.v1.Begin.host:type_name -> tessel.v1.Host
+	0,  // 20: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
+	25, // 21: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
+	26, // 22: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
+	11, // 23: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
+	25, // 24: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
+	26, // 25: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
+	18, // 26: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	15, // 27: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
+	17, // 28: tessel.v1.Snapshot.provenance:type_name -> tessel.v1.Provenance
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_journal_proto_init() }
@@ -1604,6 +1640,8 @@ func file_tessel_v1_journal_proto_init() {
 		return
 	}
 	file_tessel_v1_commitment_proto_init()
+	file_tessel_v1_labels_proto_init()
+	file_tessel_v1_mail_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_since_proto_init()
 	type x struct{}

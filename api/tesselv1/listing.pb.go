@@ -9,6 +9,7 @@ package tesselv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -37,7 +38,15 @@ type ListSubjectsRequest struct {
 	Limit     uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	PageToken string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Part of the name, in any case. No index helps with this, so a page may be empty.
-	NameContains  string `protobuf:"bytes,8,opt,name=name_contains,json=nameContains,proto3" json:"name_contains,omitempty"`
+	NameContains string `protobuf:"bytes,8,opt,name=name_contains,json=nameContains,proto3" json:"name_contains,omitempty"`
+	// Only those that have all of these labels, each given as NAME=VALUE.
+	Labels []string `protobuf:"bytes,9,rep,name=labels,proto3" json:"labels,omitempty"`
+	// Only those that are past their due time, by the server's clock. They are listed the most overdue first.
+	Late bool `protobuf:"varint,10,opt,name=late,proto3" json:"late,omitempty"`
+	// Only those that have a due time before this, in the same order.
+	DueBefore *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=due_before,json=dueBefore,proto3" json:"due_before,omitempty"`
+	// In place of site: every site that the server knows.
+	AllSites      bool `protobuf:"varint,12,opt,name=all_sites,json=allSites,proto3" json:"all_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,11 +137,41 @@ func (x *ListSubjectsRequest) GetNameContains() string {
 	return ""
 }
 
+func (x *ListSubjectsRequest) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *ListSubjectsRequest) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *ListSubjectsRequest) GetDueBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DueBefore
+	}
+	return nil
+}
+
+func (x *ListSubjectsRequest) GetAllSites() bool {
+	if x != nil {
+		return x.AllSites
+	}
+	return false
+}
+
 type SubjectPage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Subjects []*SubjectSummary      `protobuf:"bytes,1,rep,name=subjects,proto3" json:"subjects,omitempty"`
 	// Empty on the last page. A page before the last may be short, or empty.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// With all_sites: those that did not answer, so that the page lacks their subjects.
+	Unreached     []*UnreachedSite `protobuf:"bytes,3,rep,name=unreached,proto3" json:"unreached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,18 +220,27 @@ func (x *SubjectPage) GetNextPageToken() string {
 	return ""
 }
 
+func (x *SubjectPage) GetUnreached() []*UnreachedSite {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
 // SubjectSummary is the gist of a Description.
 type SubjectSummary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Absent while no host holds the subject.
-	Holder        *Host  `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
-	Position      uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
-	OwesCount     uint32 `protobuf:"varint,5,opt,name=owes_count,json=owesCount,proto3" json:"owes_count,omitempty"`
-	InboxCount    uint32 `protobuf:"varint,6,opt,name=inbox_count,json=inboxCount,proto3" json:"inbox_count,omitempty"`
-	RejectedCount uint64 `protobuf:"varint,7,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
-	Retired       bool   `protobuf:"varint,8,opt,name=retired,proto3" json:"retired,omitempty"`
+	Holder        *Host             `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	Position      uint64            `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	OwesCount     uint32            `protobuf:"varint,5,opt,name=owes_count,json=owesCount,proto3" json:"owes_count,omitempty"`
+	InboxCount    uint32            `protobuf:"varint,6,opt,name=inbox_count,json=inboxCount,proto3" json:"inbox_count,omitempty"`
+	RejectedCount uint64            `protobuf:"varint,7,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
+	Retired       bool              `protobuf:"varint,8,opt,name=retired,proto3" json:"retired,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,9,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Due           *Due              `protobuf:"bytes,10,opt,name=due,proto3" json:"due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,11 +331,77 @@ func (x *SubjectSummary) GetRetired() bool {
 	return false
 }
 
+func (x *SubjectSummary) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *SubjectSummary) GetDue() *Due {
+	if x != nil {
+		return x.Due
+	}
+	return nil
+}
+
+type UnreachedSite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnreachedSite) Reset() {
+	*x = UnreachedSite{}
+	mi := &file_tessel_v1_listing_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnreachedSite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnreachedSite) ProtoMessage() {}
+
+func (x *UnreachedSite) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_listing_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnreachedSite.ProtoReflect.Descriptor instead.
+func (*UnreachedSite) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_listing_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UnreachedSite) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *UnreachedSite) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 var File_tessel_v1_listing_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_listing_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/listing.proto\x12\ttessel.v1\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xe8\x01\n" +
+	"\x17tessel/v1/listing.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/labels.proto\x1a\x15tessel/v1/since.proto\"\x84\x03\n" +
 	"\x13ListSubjectsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1f\n" +
@@ -298,10 +412,17 @@ const file_tessel_v1_listing_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\a \x01(\tR\tpageToken\x12#\n" +
-	"\rname_contains\x18\b \x01(\tR\fnameContains\"l\n" +
+	"\rname_contains\x18\b \x01(\tR\fnameContains\x12\x1c\n" +
+	"\x06labels\x18\t \x03(\tB\x04\xf8\xf3(\aR\x06labels\x12\x18\n" +
+	"\x04late\x18\n" +
+	" \x01(\bB\x04\xf8\xf3(\aR\x04late\x12?\n" +
+	"\n" +
+	"due_before\x18\v \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\aR\tdueBefore\x12!\n" +
+	"\tall_sites\x18\f \x01(\bB\x04\xf8\xf3(\aR\ballSites\"\xae\x01\n" +
 	"\vSubjectPage\x125\n" +
 	"\bsubjects\x18\x01 \x03(\v2\x19.tessel.v1.SubjectSummaryR\bsubjects\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x90\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12@\n" +
+	"\tunreached\x18\x03 \x03(\v2\x18.tessel.v1.UnreachedSiteB\b\xf8\xf3(\a\x80\xf4(\x01R\tunreached\"\xc0\x03\n" +
 	"\x0eSubjectSummary\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -312,7 +433,16 @@ const file_tessel_v1_listing_proto_rawDesc = "" +
 	"\vinbox_count\x18\x06 \x01(\rR\n" +
 	"inboxCount\x12%\n" +
 	"\x0erejected_count\x18\a \x01(\x04R\rrejectedCount\x12\"\n" +
-	"\aretired\x18\b \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\aretiredB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\aretired\x18\b \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\aretired\x12G\n" +
+	"\x06labels\x18\t \x03(\v2%.tessel.v1.SubjectSummary.LabelsEntryB\b\xf8\xf3(\a\x80\xf4(\x01R\x06labels\x12*\n" +
+	"\x03due\x18\n" +
+	" \x01(\v2\x0e.tessel.v1.DueB\b\xf8\xf3(\a\x80\xf4(\x01R\x03due\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"A\n" +
+	"\rUnreachedSite\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason:\x04\xf8\xf3(\aB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_listing_proto_rawDescOnce sync.Once
@@ -326,21 +456,29 @@ func file_tessel_v1_listing_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_listing_proto_rawDescData
 }
 
-var file_tessel_v1_listing_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tessel_v1_listing_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tessel_v1_listing_proto_goTypes = []any{
-	(*ListSubjectsRequest)(nil), // 0: tessel.v1.ListSubjectsRequest
-	(*SubjectPage)(nil),         // 1: tessel.v1.SubjectPage
-	(*SubjectSummary)(nil),      // 2: tessel.v1.SubjectSummary
-	(*Host)(nil),                // 3: tessel.v1.Host
+	(*ListSubjectsRequest)(nil),   // 0: tessel.v1.ListSubjectsRequest
+	(*SubjectPage)(nil),           // 1: tessel.v1.SubjectPage
+	(*SubjectSummary)(nil),        // 2: tessel.v1.SubjectSummary
+	(*UnreachedSite)(nil),         // 3: tessel.v1.UnreachedSite
+	nil,                           // 4: tessel.v1.SubjectSummary.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
+	(*Host)(nil),                  // 6: tessel.v1.Host
+	(*Due)(nil),                   // 7: tessel.v1.Due
 }
 var file_tessel_v1_listing_proto_depIdxs = []int32{
-	2, // 0: tessel.v1.SubjectPage.subjects:type_name -> tessel.v1.SubjectSummary
-	3, // 1: tessel.v1.SubjectSummary.holder:type_name -> tessel.v1.Host
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: tessel.v1.ListSubjectsRequest.due_before:type_name -> google.protobuf.Timestamp
+	2, // 1: tessel.v1.SubjectPage.subjects:type_name -> tessel.v1.SubjectSummary
+	3, // 2: tessel.v1.SubjectPage.unreached:type_name -> tessel.v1.UnreachedSite
+	6, // 3: tessel.v1.SubjectSummary.holder:type_name -> tessel.v1.Host
+	4, // 4: tessel.v1.SubjectSummary.labels:type_name -> tessel.v1.SubjectSummary.LabelsEntry
+	7, // 5: tessel.v1.SubjectSummary.due:type_name -> tessel.v1.Due
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_listing_proto_init() }
@@ -349,6 +487,7 @@ func file_tessel_v1_listing_proto_init() {
 		return
 	}
 	file_tessel_v1_journal_proto_init()
+	file_tessel_v1_labels_proto_init()
 	file_tessel_v1_since_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -356,7 +495,7 @@ func file_tessel_v1_listing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_listing_proto_rawDesc), len(file_tessel_v1_listing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -656,8 +656,11 @@ type Stalled struct {
 	InDoubtExample       string `protobuf:"bytes,27,opt,name=in_doubt_example,json=inDoubtExample,proto3" json:"in_doubt_example,omitempty"`
 	ColdKindExample      string `protobuf:"bytes,41,opt,name=cold_kind_example,json=coldKindExample,proto3" json:"cold_kind_example,omitempty"`
 	AshoreExample        string `protobuf:"bytes,29,opt,name=ashore_example,json=ashoreExample,proto3" json:"ashore_example,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Subjects that are past their due times. Each shard counts up to a page of them.
+	Late          uint64 `protobuf:"varint,730,opt,name=late,proto3" json:"late,omitempty"`
+	LateExample   string `protobuf:"bytes,731,opt,name=late_example,json=lateExample,proto3" json:"late_example,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stalled) Reset() {
@@ -886,6 +889,20 @@ func (x *Stalled) GetAshoreExample() string {
 	return ""
 }
 
+func (x *Stalled) GetLate() uint64 {
+	if x != nil {
+		return x.Late
+	}
+	return 0
+}
+
+func (x *Stalled) GetLateExample() string {
+	if x != nil {
+		return x.LateExample
+	}
+	return ""
+}
+
 var File_tessel_v1_parked_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_parked_proto_rawDesc = "" +
@@ -933,7 +950,8 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x19\n" +
 	"\bstuck_ms\x18\a \x01(\x04R\astuckMsB\r\n" +
-	"\vdestination\"\xc8\t\n" +
+	"\vdestination\"\x95\n" +
+	"\n" +
 	"\aStalled\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\x04R\x06parked\x12'\n" +
 	"\x0ffailed_handlers\x18\x02 \x01(\x04R\x0efailedHandlers\x12\x1b\n" +
@@ -967,7 +985,9 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\x12echo_timer_example\x18\x19 \x01(\tR\x10echoTimerExample\x122\n" +
 	"\x10in_doubt_example\x18\x1b \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x0einDoubtExample\x124\n" +
 	"\x11cold_kind_example\x18) \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x0fcoldKindExample\x12/\n" +
-	"\x0eashore_example\x18\x1d \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\rashoreExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\x0eashore_example\x18\x1d \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\rashoreExample\x12\x1d\n" +
+	"\x04late\x18\xda\x05 \x01(\x04B\b\xf8\xf3(\a\x80\xf4(\x01R\x04late\x12,\n" +
+	"\flate_example\x18\xdb\x05 \x01(\tB\b\xf8\xf3(\a\x80\xf4(\x01R\vlateExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_parked_proto_rawDescOnce sync.Once

@@ -520,9 +520,20 @@ type Description struct {
 	Undelivered      []*Undelivered `protobuf:"bytes,52,rep,name=undelivered,proto3" json:"undelivered,omitempty"`
 	UndeliveredCount uint32         `protobuf:"varint,53,opt,name=undelivered_count,json=undeliveredCount,proto3" json:"undelivered_count,omitempty"`
 	// Its last entry has retired it.
-	Retired       bool `protobuf:"varint,54,opt,name=retired,proto3" json:"retired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retired bool              `protobuf:"varint,54,opt,name=retired,proto3" json:"retired,omitempty"`
+	Labels  map[string]string `protobuf:"bytes,730,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Absent unless it has a due time.
+	Due *Due `protobuf:"bytes,731,opt,name=due,proto3" json:"due,omitempty"`
+	// The latest of its messages that their receivers refused, oldest first.
+	RefusedMessages []*RefusedMessage `protobuf:"bytes,732,rep,name=refused_messages,json=refusedMessages,proto3" json:"refused_messages,omitempty"`
+	// Its messages that operators gave up before they were delivered.
+	DiscardedMessages []*DiscardedMessages `protobuf:"bytes,733,rep,name=discarded_messages,json=discardedMessages,proto3" json:"discarded_messages,omitempty"`
+	// What operators discarded after it had retired, which its journal cannot record. Each failure says who, and why. Their data is not kept.
+	DiscardedParked []*Parked `protobuf:"bytes,734,rep,name=discarded_parked,json=discardedParked,proto3" json:"discarded_parked,omitempty"`
+	// How many messages came after it had retired, and were dropped as its kind asks.
+	DroppedMessages uint64 `protobuf:"varint,735,opt,name=dropped_messages,json=droppedMessages,proto3" json:"dropped_messages,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Description) Reset() {
@@ -714,6 +725,48 @@ func (x *Description) GetRetired() bool {
 		return x.Retired
 	}
 	return false
+}
+
+func (x *Description) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Description) GetDue() *Due {
+	if x != nil {
+		return x.Due
+	}
+	return nil
+}
+
+func (x *Description) GetRefusedMessages() []*RefusedMessage {
+	if x != nil {
+		return x.RefusedMessages
+	}
+	return nil
+}
+
+func (x *Description) GetDiscardedMessages() []*DiscardedMessages {
+	if x != nil {
+		return x.DiscardedMessages
+	}
+	return nil
+}
+
+func (x *Description) GetDiscardedParked() []*Parked {
+	if x != nil {
+		return x.DiscardedParked
+	}
+	return nil
+}
+
+func (x *Description) GetDroppedMessages() uint64 {
+	if x != nil {
+		return x.DroppedMessages
+	}
+	return 0
 }
 
 type ActionWait struct {
@@ -1492,7 +1545,10 @@ type ResolveCommitmentRequest struct {
 	// With CANCELLED: the work failed, and the steps that a restore or an abandonment lost may have acted on that. What follows is then in doubt.
 	KeepsEcho bool `protobuf:"varint,433,opt,name=keeps_echo,json=keepsEcho,proto3" json:"keeps_echo,omitempty"`
 	// Gives the answer that the ruling would get, and saves nothing. Leave by empty, so that a server which does not know this field refuses.
-	DryRun        bool `protobuf:"varint,11,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,11,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// With CANCELLED: the action never started, so its subject may owe the work again. It is refused for work that was
+	// accepted or reported, or that starts offline, and while an earlier host may still start it.
+	NotStarted    bool `protobuf:"varint,730,opt,name=not_started,json=notStarted,proto3" json:"not_started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1614,6 +1670,13 @@ func (x *ResolveCommitmentRequest) GetKeepsEcho() bool {
 func (x *ResolveCommitmentRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *ResolveCommitmentRequest) GetNotStarted() bool {
+	if x != nil {
+		return x.NotStarted
 	}
 	return false
 }
@@ -1966,7 +2029,7 @@ var File_tessel_v1_subjects_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
-	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x17tessel/v1/tractor.proto\"n\n" +
+	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/labels.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/mail.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x17tessel/v1/tractor.proto\"n\n" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12\x19\n" +
@@ -2000,7 +2063,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"M\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12 \n" +
-	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\xe9\x06\n" +
+	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\xc0\n" +
+	"\n" +
 	"\vDescription\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2028,7 +2092,16 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\fparked_count\x183 \x01(\rR\vparkedCount\x128\n" +
 	"\vundelivered\x184 \x03(\v2\x16.tessel.v1.UndeliveredR\vundelivered\x12+\n" +
 	"\x11undelivered_count\x185 \x01(\rR\x10undeliveredCount\x12\"\n" +
-	"\aretired\x186 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\aretired\"w\n" +
+	"\aretired\x186 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\aretired\x12E\n" +
+	"\x06labels\x18\xda\x05 \x03(\v2\".tessel.v1.Description.LabelsEntryB\b\xf8\xf3(\a\x80\xf4(\x01R\x06labels\x12+\n" +
+	"\x03due\x18\xdb\x05 \x01(\v2\x0e.tessel.v1.DueB\b\xf8\xf3(\a\x80\xf4(\x01R\x03due\x12O\n" +
+	"\x10refused_messages\x18\xdc\x05 \x03(\v2\x19.tessel.v1.RefusedMessageB\b\xf8\xf3(\a\x80\xf4(\x01R\x0frefusedMessages\x12V\n" +
+	"\x12discarded_messages\x18\xdd\x05 \x03(\v2\x1c.tessel.v1.DiscardedMessagesB\b\xf8\xf3(\a\x80\xf4(\x01R\x11discardedMessages\x12G\n" +
+	"\x10discarded_parked\x18\xde\x05 \x03(\v2\x11.tessel.v1.ParkedB\b\xf8\xf3(\a\x80\xf4(\x01R\x0fdiscardedParked\x124\n" +
+	"\x10dropped_messages\x18\xdf\x05 \x01(\x04B\b\xf8\xf3(\a\x80\xf4(\x01R\x0fdroppedMessages\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"w\n" +
 	"\n" +
 	"ActionWait\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12!\n" +
@@ -2097,7 +2170,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xfb\x03\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xa3\x04\n" +
 	"\x18ResolveCommitmentRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x120\n" +
@@ -2114,7 +2187,9 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x15dismiss_contradiction\x18\x9e\x05 \x01(\bB\x04\xf8\xf3(\x06R\x14dismissContradiction\x12$\n" +
 	"\n" +
 	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEcho\x12\x1d\n" +
-	"\adry_run\x18\v \x01(\bB\x04\xf8\xf3(\aR\x06dryRunB\x0f\n" +
+	"\adry_run\x18\v \x01(\bB\x04\xf8\xf3(\aR\x06dryRun\x12&\n" +
+	"\vnot_started\x18\xda\x05 \x01(\bB\x04\xf8\xf3(\aR\n" +
+	"notStartedB\x0f\n" +
 	"\r_abandonments\"\x83\x01\n" +
 	"\aDecided\x125\n" +
 	"\n" +
@@ -2187,7 +2262,7 @@ func file_tessel_v1_subjects_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_subjects_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_subjects_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tessel_v1_subjects_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tessel_v1_subjects_proto_goTypes = []any{
 	(ReportCommitmentRequest_Outcome)(0), // 0: tessel.v1.ReportCommitmentRequest.Outcome
 	(*SendBatch)(nil),                    // 1: tessel.v1.SendBatch
@@ -2211,103 +2286,112 @@ var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*ReportCommitmentResponse)(nil),     // 19: tessel.v1.ReportCommitmentResponse
 	(*EndEchoRequest)(nil),               // 20: tessel.v1.EndEchoRequest
 	(*EndEchoResponse)(nil),              // 21: tessel.v1.EndEchoResponse
-	(*SendRequest)(nil),                  // 22: tessel.v1.SendRequest
-	(*Receipt)(nil),                      // 23: tessel.v1.Receipt
-	(*Host)(nil),                         // 24: tessel.v1.Host
-	(*JournalEntry)(nil),                 // 25: tessel.v1.JournalEntry
-	(*Commitment)(nil),                   // 26: tessel.v1.Commitment
-	(*InboxItem)(nil),                    // 27: tessel.v1.InboxItem
-	(*SetTimer)(nil),                     // 28: tessel.v1.SetTimer
-	(*TractorStatus)(nil),                // 29: tessel.v1.TractorStatus
-	(*Parked)(nil),                       // 30: tessel.v1.Parked
-	(*Undelivered)(nil),                  // 31: tessel.v1.Undelivered
-	(*timestamppb.Timestamp)(nil),        // 32: google.protobuf.Timestamp
-	(*Snapshot)(nil),                     // 33: tessel.v1.Snapshot
-	(*RejectedStep)(nil),                 // 34: tessel.v1.RejectedStep
-	(CommitmentState)(0),                 // 35: tessel.v1.CommitmentState
-	(*GetStateRequest)(nil),              // 36: tessel.v1.GetStateRequest
-	(*FollowFeedRequest)(nil),            // 37: tessel.v1.FollowFeedRequest
-	(*ListSubjectsRequest)(nil),          // 38: tessel.v1.ListSubjectsRequest
-	(*ListParkedRequest)(nil),            // 39: tessel.v1.ListParkedRequest
-	(*RetryParkedRequest)(nil),           // 40: tessel.v1.RetryParkedRequest
-	(*DiscardParkedRequest)(nil),         // 41: tessel.v1.DiscardParkedRequest
-	(*SubjectState)(nil),                 // 42: tessel.v1.SubjectState
-	(*FeedPage)(nil),                     // 43: tessel.v1.FeedPage
-	(*SubjectPage)(nil),                  // 44: tessel.v1.SubjectPage
-	(*ParkedPage)(nil),                   // 45: tessel.v1.ParkedPage
-	(*RetryParkedResponse)(nil),          // 46: tessel.v1.RetryParkedResponse
-	(*DiscardParkedResponse)(nil),        // 47: tessel.v1.DiscardParkedResponse
+	nil,                                  // 22: tessel.v1.Description.LabelsEntry
+	(*SendRequest)(nil),                  // 23: tessel.v1.SendRequest
+	(*Receipt)(nil),                      // 24: tessel.v1.Receipt
+	(*Host)(nil),                         // 25: tessel.v1.Host
+	(*JournalEntry)(nil),                 // 26: tessel.v1.JournalEntry
+	(*Commitment)(nil),                   // 27: tessel.v1.Commitment
+	(*InboxItem)(nil),                    // 28: tessel.v1.InboxItem
+	(*SetTimer)(nil),                     // 29: tessel.v1.SetTimer
+	(*TractorStatus)(nil),                // 30: tessel.v1.TractorStatus
+	(*Parked)(nil),                       // 31: tessel.v1.Parked
+	(*Undelivered)(nil),                  // 32: tessel.v1.Undelivered
+	(*Due)(nil),                          // 33: tessel.v1.Due
+	(*RefusedMessage)(nil),               // 34: tessel.v1.RefusedMessage
+	(*DiscardedMessages)(nil),            // 35: tessel.v1.DiscardedMessages
+	(*timestamppb.Timestamp)(nil),        // 36: google.protobuf.Timestamp
+	(*Snapshot)(nil),                     // 37: tessel.v1.Snapshot
+	(*RejectedStep)(nil),                 // 38: tessel.v1.RejectedStep
+	(CommitmentState)(0),                 // 39: tessel.v1.CommitmentState
+	(*GetStateRequest)(nil),              // 40: tessel.v1.GetStateRequest
+	(*FollowFeedRequest)(nil),            // 41: tessel.v1.FollowFeedRequest
+	(*ListSubjectsRequest)(nil),          // 42: tessel.v1.ListSubjectsRequest
+	(*ListParkedRequest)(nil),            // 43: tessel.v1.ListParkedRequest
+	(*RetryParkedRequest)(nil),           // 44: tessel.v1.RetryParkedRequest
+	(*DiscardParkedRequest)(nil),         // 45: tessel.v1.DiscardParkedRequest
+	(*SubjectState)(nil),                 // 46: tessel.v1.SubjectState
+	(*FeedPage)(nil),                     // 47: tessel.v1.FeedPage
+	(*SubjectPage)(nil),                  // 48: tessel.v1.SubjectPage
+	(*ParkedPage)(nil),                   // 49: tessel.v1.ParkedPage
+	(*RetryParkedResponse)(nil),          // 50: tessel.v1.RetryParkedResponse
+	(*DiscardParkedResponse)(nil),        // 51: tessel.v1.DiscardParkedResponse
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
-	22, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
-	23, // 1: tessel.v1.ReceiptBatch.receipts:type_name -> tessel.v1.Receipt
+	23, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
+	24, // 1: tessel.v1.ReceiptBatch.receipts:type_name -> tessel.v1.Receipt
 	3,  // 2: tessel.v1.ReceiptBatch.routes:type_name -> tessel.v1.Routes
-	24, // 3: tessel.v1.Description.holder:type_name -> tessel.v1.Host
-	25, // 4: tessel.v1.Description.recent:type_name -> tessel.v1.JournalEntry
-	26, // 5: tessel.v1.Description.owes:type_name -> tessel.v1.Commitment
-	27, // 6: tessel.v1.Description.inbox:type_name -> tessel.v1.InboxItem
-	28, // 7: tessel.v1.Description.timers:type_name -> tessel.v1.SetTimer
-	29, // 8: tessel.v1.Description.tractor:type_name -> tessel.v1.TractorStatus
+	25, // 3: tessel.v1.Description.holder:type_name -> tessel.v1.Host
+	26, // 4: tessel.v1.Description.recent:type_name -> tessel.v1.JournalEntry
+	27, // 5: tessel.v1.Description.owes:type_name -> tessel.v1.Commitment
+	28, // 6: tessel.v1.Description.inbox:type_name -> tessel.v1.InboxItem
+	29, // 7: tessel.v1.Description.timers:type_name -> tessel.v1.SetTimer
+	30, // 8: tessel.v1.Description.tractor:type_name -> tessel.v1.TractorStatus
 	7,  // 9: tessel.v1.Description.action_wait:type_name -> tessel.v1.ActionWait
-	30, // 10: tessel.v1.Description.parked:type_name -> tessel.v1.Parked
-	31, // 11: tessel.v1.Description.undelivered:type_name -> tessel.v1.Undelivered
-	32, // 12: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
-	25, // 13: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
-	33, // 14: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
-	25, // 15: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
-	34, // 16: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
-	35, // 17: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
-	32, // 18: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
-	32, // 19: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
-	26, // 20: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
-	35, // 21: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
-	32, // 22: tessel.v1.ResolveCommitmentRequest.report_by:type_name -> google.protobuf.Timestamp
-	26, // 23: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
-	0,  // 24: tessel.v1.ReportCommitmentRequest.outcome:type_name -> tessel.v1.ReportCommitmentRequest.Outcome
-	35, // 25: tessel.v1.ReportCommitmentResponse.state:type_name -> tessel.v1.CommitmentState
-	22, // 26: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
-	1,  // 27: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
-	4,  // 28: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
-	5,  // 29: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
-	36, // 30: tessel.v1.Subjects.GetState:input_type -> tessel.v1.GetStateRequest
-	8,  // 31: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
-	8,  // 32: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	37, // 33: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
-	10, // 34: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	38, // 35: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
-	12, // 36: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	14, // 37: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	15, // 38: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	16, // 39: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	18, // 40: tessel.v1.Subjects.ReportCommitment:input_type -> tessel.v1.ReportCommitmentRequest
-	20, // 41: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
-	39, // 42: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
-	40, // 43: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
-	41, // 44: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
-	23, // 45: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	2,  // 46: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	23, // 47: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	6,  // 48: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	42, // 49: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
-	9,  // 50: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	9,  // 51: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	43, // 52: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	11, // 53: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	44, // 54: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	13, // 55: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	26, // 56: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	17, // 57: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	17, // 58: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	19, // 59: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
-	21, // 60: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
-	45, // 61: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
-	46, // 62: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
-	47, // 63: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
-	45, // [45:64] is the sub-list for method output_type
-	26, // [26:45] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	31, // 10: tessel.v1.Description.parked:type_name -> tessel.v1.Parked
+	32, // 11: tessel.v1.Description.undelivered:type_name -> tessel.v1.Undelivered
+	22, // 12: tessel.v1.Description.labels:type_name -> tessel.v1.Description.LabelsEntry
+	33, // 13: tessel.v1.Description.due:type_name -> tessel.v1.Due
+	34, // 14: tessel.v1.Description.refused_messages:type_name -> tessel.v1.RefusedMessage
+	35, // 15: tessel.v1.Description.discarded_messages:type_name -> tessel.v1.DiscardedMessages
+	31, // 16: tessel.v1.Description.discarded_parked:type_name -> tessel.v1.Parked
+	36, // 17: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
+	26, // 18: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
+	37, // 19: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
+	26, // 20: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
+	38, // 21: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
+	39, // 22: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
+	36, // 23: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
+	36, // 24: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
+	27, // 25: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
+	39, // 26: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
+	36, // 27: tessel.v1.ResolveCommitmentRequest.report_by:type_name -> google.protobuf.Timestamp
+	27, // 28: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
+	0,  // 29: tessel.v1.ReportCommitmentRequest.outcome:type_name -> tessel.v1.ReportCommitmentRequest.Outcome
+	39, // 30: tessel.v1.ReportCommitmentResponse.state:type_name -> tessel.v1.CommitmentState
+	23, // 31: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
+	1,  // 32: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
+	4,  // 33: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
+	5,  // 34: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
+	40, // 35: tessel.v1.Subjects.GetState:input_type -> tessel.v1.GetStateRequest
+	8,  // 36: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
+	8,  // 37: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
+	41, // 38: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
+	10, // 39: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	42, // 40: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	12, // 41: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	14, // 42: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	15, // 43: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	16, // 44: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	18, // 45: tessel.v1.Subjects.ReportCommitment:input_type -> tessel.v1.ReportCommitmentRequest
+	20, // 46: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
+	43, // 47: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
+	44, // 48: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
+	45, // 49: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
+	24, // 50: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	2,  // 51: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	24, // 52: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	6,  // 53: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	46, // 54: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
+	9,  // 55: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	9,  // 56: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	47, // 57: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	11, // 58: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	48, // 59: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	13, // 60: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	27, // 61: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	17, // 62: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	17, // 63: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	19, // 64: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
+	21, // 65: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
+	49, // 66: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	50, // 67: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	51, // 68: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	50, // [50:69] is the sub-list for method output_type
+	31, // [31:50] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_subjects_proto_init() }
@@ -2319,7 +2403,9 @@ func file_tessel_v1_subjects_proto_init() {
 	file_tessel_v1_feed_proto_init()
 	file_tessel_v1_inbox_proto_init()
 	file_tessel_v1_journal_proto_init()
+	file_tessel_v1_labels_proto_init()
 	file_tessel_v1_listing_proto_init()
+	file_tessel_v1_mail_proto_init()
 	file_tessel_v1_parked_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_since_proto_init()
@@ -2334,7 +2420,7 @@ func file_tessel_v1_subjects_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_subjects_proto_rawDesc), len(file_tessel_v1_subjects_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

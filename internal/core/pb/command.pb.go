@@ -473,6 +473,9 @@ type Command struct {
 	//	*Command_Retire
 	//	*Command_BeginDecision
 	//	*Command_Unpark
+	//	*Command_DiscardMessages
+	//	*Command_Refusals
+	//	*Command_LateMessageRule
 	//	*Command_Trial
 	//	*Command_KindChanges
 	//	*Command_FireTimer
@@ -652,6 +655,33 @@ func (x *Command) GetUnpark() *Unpark {
 	return nil
 }
 
+func (x *Command) GetDiscardMessages() *DiscardMessages {
+	if x != nil {
+		if x, ok := x.Command.(*Command_DiscardMessages); ok {
+			return x.DiscardMessages
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRefusals() *Refusals {
+	if x != nil {
+		if x, ok := x.Command.(*Command_Refusals); ok {
+			return x.Refusals
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLateMessageRule() *LateMessageRule {
+	if x != nil {
+		if x, ok := x.Command.(*Command_LateMessageRule); ok {
+			return x.LateMessageRule
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTrial() *Trial {
 	if x != nil {
 		if x, ok := x.Command.(*Command_Trial); ok {
@@ -816,6 +846,18 @@ type Command_Unpark struct {
 	Unpark *Unpark `protobuf:"bytes,50,opt,name=unpark,proto3,oneof"`
 }
 
+type Command_DiscardMessages struct {
+	DiscardMessages *DiscardMessages `protobuf:"bytes,73,opt,name=discard_messages,json=discardMessages,proto3,oneof"`
+}
+
+type Command_Refusals struct {
+	Refusals *Refusals `protobuf:"bytes,74,opt,name=refusals,proto3,oneof"`
+}
+
+type Command_LateMessageRule struct {
+	LateMessageRule *LateMessageRule `protobuf:"bytes,75,opt,name=late_message_rule,json=lateMessageRule,proto3,oneof"`
+}
+
 type Command_Trial struct {
 	Trial *Trial `protobuf:"bytes,51,opt,name=trial,proto3,oneof"`
 }
@@ -893,6 +935,12 @@ func (*Command_Retire) isCommand_Command() {}
 func (*Command_BeginDecision) isCommand_Command() {}
 
 func (*Command_Unpark) isCommand_Command() {}
+
+func (*Command_DiscardMessages) isCommand_Command() {}
+
+func (*Command_Refusals) isCommand_Command() {}
+
+func (*Command_LateMessageRule) isCommand_Command() {}
 
 func (*Command_Trial) isCommand_Command() {}
 
@@ -2981,8 +3029,11 @@ type Result struct {
 	TookIds []uint64 `protobuf:"varint,332,rep,packed,name=took_ids,json=tookIds,proto3" json:"took_ids,omitempty"`
 	// For a subject's last step that is refused: it must record these, which still wait in the inbox.
 	UnrecordedRulings []*tesselv1.OvertakenRuling `protobuf:"bytes,700,rep,name=unrecorded_rulings,json=unrecordedRulings,proto3" json:"unrecorded_rulings,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a DiscardMessages, which may leave more for the next.
+	Discarded     *tesselv1.DiscardMessagesResponse `protobuf:"bytes,730,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	MoreToDiscard bool                              `protobuf:"varint,731,opt,name=more_to_discard,json=moreToDiscard,proto3" json:"more_to_discard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -3216,6 +3267,20 @@ func (x *Result) GetUnrecordedRulings() []*tesselv1.OvertakenRuling {
 		return x.UnrecordedRulings
 	}
 	return nil
+}
+
+func (x *Result) GetDiscarded() *tesselv1.DiscardMessagesResponse {
+	if x != nil {
+		return x.Discarded
+	}
+	return nil
+}
+
+func (x *Result) GetMoreToDiscard() bool {
+	if x != nil {
+		return x.MoreToDiscard
+	}
+	return false
 }
 
 // Sending tells a shard the era of another site, and which parcels are about to set out for it.
@@ -3535,11 +3600,64 @@ func (x *Unkept) GetLast() *Parcel {
 	return nil
 }
 
+// DiscardMessages takes messages off the front of their queue.
+type DiscardMessages struct {
+	state         protoimpl.MessageState           `protogen:"open.v1"`
+	Request       *tesselv1.DiscardMessagesRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Validity      *Validity                        `protobuf:"bytes,2,opt,name=validity,proto3" json:"validity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardMessages) Reset() {
+	*x = DiscardMessages{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardMessages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardMessages) ProtoMessage() {}
+
+func (x *DiscardMessages) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardMessages.ProtoReflect.Descriptor instead.
+func (*DiscardMessages) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *DiscardMessages) GetRequest() *tesselv1.DiscardMessagesRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *DiscardMessages) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
 var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\x88\x06\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x19tessel/cluster/jobs.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\x88\x06\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -3577,8 +3695,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xf2\n" +
-	"\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xd9\f\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3593,7 +3710,10 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06upload\x18\f \x01(\v2\x16.tessel.cluster.UploadH\x00R\x06upload\x126\n" +
 	"\x06retire\x18\x0e \x01(\v2\x16.tessel.cluster.RetireB\x04\xf8\xf3(\x05H\x00R\x06retire\x12H\n" +
 	"\x0ebegin_decision\x18\x1e \x01(\v2\x1f.tessel.v1.BeginDecisionRequestH\x00R\rbeginDecision\x120\n" +
-	"\x06unpark\x182 \x01(\v2\x16.tessel.cluster.UnparkH\x00R\x06unpark\x12-\n" +
+	"\x06unpark\x182 \x01(\v2\x16.tessel.cluster.UnparkH\x00R\x06unpark\x12R\n" +
+	"\x10discard_messages\x18I \x01(\v2\x1f.tessel.cluster.DiscardMessagesB\x04\xf8\xf3(\aH\x00R\x0fdiscardMessages\x12<\n" +
+	"\brefusals\x18J \x01(\v2\x18.tessel.cluster.RefusalsB\x04\xf8\xf3(\aH\x00R\brefusals\x12S\n" +
+	"\x11late_message_rule\x18K \x01(\v2\x1f.tessel.cluster.LateMessageRuleB\x04\xf8\xf3(\aH\x00R\x0flateMessageRule\x12-\n" +
 	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trial\x12G\n" +
 	"\fkind_changes\x18\x89\x01 \x01(\v2\x1b.tessel.cluster.KindChangesB\x04\xf8\xf3(\aH\x00R\vkindChanges\x12:\n" +
 	"\n" +
@@ -3783,7 +3903,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\vto_forcings\x18\xae\x03 \x01(\x04H\x01R\n" +
 	"toForcings\x88\x01\x01B\r\n" +
 	"\vdestinationB\x0e\n" +
-	"\f_to_forcings\"\xe0\b\n" +
+	"\f_to_forcings\"\xd8\t\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -3816,7 +3936,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\vepoch_floor\x18\xcb\x02 \x01(\x04R\n" +
 	"epochFloor\x12\x1a\n" +
 	"\btook_ids\x18\xcc\x02 \x03(\x04R\atookIds\x12P\n" +
-	"\x12unrecorded_rulings\x18\xbc\x05 \x03(\v2\x1a.tessel.v1.OvertakenRulingB\x04\xf8\xf3(\aR\x11unrecordedRulings\"\x95\x02\n" +
+	"\x12unrecorded_rulings\x18\xbc\x05 \x03(\v2\x1a.tessel.v1.OvertakenRulingB\x04\xf8\xf3(\aR\x11unrecordedRulings\x12G\n" +
+	"\tdiscarded\x18\xda\x05 \x01(\v2\".tessel.v1.DiscardMessagesResponseB\x04\xf8\xf3(\aR\tdiscarded\x12-\n" +
+	"\x0fmore_to_discard\x18\xdb\x05 \x01(\bB\x04\xf8\xf3(\aR\rmoreToDiscard\"\x95\x02\n" +
 	"\aSending\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x12\n" +
@@ -3843,7 +3965,10 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\tstretches\x18\x03 \x03(\v2\x16.tessel.cluster.UnkeptR\tstretches\"[\n" +
 	"\x06Unkept\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12*\n" +
-	"\x04last\x18\x02 \x01(\v2\x16.tessel.cluster.ParcelR\x04last*`\n" +
+	"\x04last\x18\x02 \x01(\v2\x16.tessel.cluster.ParcelR\x04last\"\x8a\x01\n" +
+	"\x0fDiscardMessages\x12;\n" +
+	"\arequest\x18\x01 \x01(\v2!.tessel.v1.DiscardMessagesRequestR\arequest\x124\n" +
+	"\bvalidity\x18\x02 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity:\x04\xf8\xf3(\a*`\n" +
 	"\aVerdict\x12\f\n" +
 	"\bACCEPTED\x10\x00\x12\n" +
 	"\n" +
@@ -3866,70 +3991,75 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_tessel_cluster_command_proto_goTypes = []any{
-	(Verdict)(0),                          // 0: tessel.cluster.Verdict
-	(*Batch)(nil),                         // 1: tessel.cluster.Batch
-	(*Restoration)(nil),                   // 2: tessel.cluster.Restoration
-	(*AwaitedRun)(nil),                    // 3: tessel.cluster.AwaitedRun
-	(*Command)(nil),                       // 4: tessel.cluster.Command
-	(*Step)(nil),                          // 5: tessel.cluster.Step
-	(*Upload)(nil),                        // 6: tessel.cluster.Upload
-	(*SaveSnapshot)(nil),                  // 7: tessel.cluster.SaveSnapshot
-	(*KindChanges)(nil),                   // 8: tessel.cluster.KindChanges
-	(*KindChange)(nil),                    // 9: tessel.cluster.KindChange
-	(*Post)(nil),                          // 10: tessel.cluster.Post
-	(*Whereabouts)(nil),                   // 11: tessel.cluster.Whereabouts
-	(*Unpark)(nil),                        // 12: tessel.cluster.Unpark
-	(*Retire)(nil),                        // 13: tessel.cluster.Retire
-	(*Validity)(nil),                      // 14: tessel.cluster.Validity
-	(*Confirm)(nil),                       // 15: tessel.cluster.Confirm
-	(*Fence)(nil),                         // 16: tessel.cluster.Fence
-	(*FireTimer)(nil),                     // 17: tessel.cluster.FireTimer
-	(*Takeover)(nil),                      // 18: tessel.cluster.Takeover
-	(*Parcels)(nil),                       // 19: tessel.cluster.Parcels
-	(*Claims)(nil),                        // 20: tessel.cluster.Claims
-	(*KeyHolder)(nil),                     // 21: tessel.cluster.KeyHolder
-	(*HolderWord)(nil),                    // 22: tessel.cluster.HolderWord
-	(*EraStart)(nil),                      // 23: tessel.cluster.EraStart
-	(*Marks)(nil),                         // 24: tessel.cluster.Marks
-	(*Parcel)(nil),                        // 25: tessel.cluster.Parcel
-	(*Delivered)(nil),                     // 26: tessel.cluster.Delivered
-	(*Result)(nil),                        // 27: tessel.cluster.Result
-	(*Sending)(nil),                       // 28: tessel.cluster.Sending
-	(*Search)(nil),                        // 29: tessel.cluster.Search
-	(*FoundQueue)(nil),                    // 30: tessel.cluster.FoundQueue
-	(*Unkept)(nil),                        // 31: tessel.cluster.Unkept
-	(*Slice)(nil),                         // 32: tessel.cluster.Slice
-	(*Segment)(nil),                       // 33: tessel.cluster.Segment
-	(*Excerpt)(nil),                       // 34: tessel.cluster.Excerpt
-	(*Finding)(nil),                       // 35: tessel.cluster.Finding
-	(*SetServerState)(nil),                // 36: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 37: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 38: tessel.cluster.Trial
-	(*KeyStep)(nil),                       // 39: tessel.cluster.KeyStep
-	(*LossRuling)(nil),                    // 40: tessel.cluster.LossRuling
-	(*tesselv1.SetRoomRuleRequest)(nil),   // 41: tessel.v1.SetRoomRuleRequest
-	(*tesselv1.Refusal)(nil),              // 42: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),             // 43: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 44: tessel.v1.Report
-	(*tesselv1.Uptime)(nil),               // 45: tessel.v1.Uptime
-	(*tesselv1.InboxItem)(nil),            // 46: tessel.v1.InboxItem
-	(*tesselv1.Retirement)(nil),           // 47: tessel.v1.Retirement
-	(*tesselv1.Host)(nil),                 // 48: tessel.v1.Host
-	(*tesselv1.FiredTimer)(nil),           // 49: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 50: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 51: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 52: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 53: tessel.v1.DecisionToken
-	(*tesselv1.OvertakenRuling)(nil),      // 54: tessel.v1.OvertakenRuling
+	(Verdict)(0),                             // 0: tessel.cluster.Verdict
+	(*Batch)(nil),                            // 1: tessel.cluster.Batch
+	(*Restoration)(nil),                      // 2: tessel.cluster.Restoration
+	(*AwaitedRun)(nil),                       // 3: tessel.cluster.AwaitedRun
+	(*Command)(nil),                          // 4: tessel.cluster.Command
+	(*Step)(nil),                             // 5: tessel.cluster.Step
+	(*Upload)(nil),                           // 6: tessel.cluster.Upload
+	(*SaveSnapshot)(nil),                     // 7: tessel.cluster.SaveSnapshot
+	(*KindChanges)(nil),                      // 8: tessel.cluster.KindChanges
+	(*KindChange)(nil),                       // 9: tessel.cluster.KindChange
+	(*Post)(nil),                             // 10: tessel.cluster.Post
+	(*Whereabouts)(nil),                      // 11: tessel.cluster.Whereabouts
+	(*Unpark)(nil),                           // 12: tessel.cluster.Unpark
+	(*Retire)(nil),                           // 13: tessel.cluster.Retire
+	(*Validity)(nil),                         // 14: tessel.cluster.Validity
+	(*Confirm)(nil),                          // 15: tessel.cluster.Confirm
+	(*Fence)(nil),                            // 16: tessel.cluster.Fence
+	(*FireTimer)(nil),                        // 17: tessel.cluster.FireTimer
+	(*Takeover)(nil),                         // 18: tessel.cluster.Takeover
+	(*Parcels)(nil),                          // 19: tessel.cluster.Parcels
+	(*Claims)(nil),                           // 20: tessel.cluster.Claims
+	(*KeyHolder)(nil),                        // 21: tessel.cluster.KeyHolder
+	(*HolderWord)(nil),                       // 22: tessel.cluster.HolderWord
+	(*EraStart)(nil),                         // 23: tessel.cluster.EraStart
+	(*Marks)(nil),                            // 24: tessel.cluster.Marks
+	(*Parcel)(nil),                           // 25: tessel.cluster.Parcel
+	(*Delivered)(nil),                        // 26: tessel.cluster.Delivered
+	(*Result)(nil),                           // 27: tessel.cluster.Result
+	(*Sending)(nil),                          // 28: tessel.cluster.Sending
+	(*Search)(nil),                           // 29: tessel.cluster.Search
+	(*FoundQueue)(nil),                       // 30: tessel.cluster.FoundQueue
+	(*Unkept)(nil),                           // 31: tessel.cluster.Unkept
+	(*DiscardMessages)(nil),                  // 32: tessel.cluster.DiscardMessages
+	(*Slice)(nil),                            // 33: tessel.cluster.Slice
+	(*Segment)(nil),                          // 34: tessel.cluster.Segment
+	(*Excerpt)(nil),                          // 35: tessel.cluster.Excerpt
+	(*Finding)(nil),                          // 36: tessel.cluster.Finding
+	(*SetServerState)(nil),                   // 37: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil),    // 38: tessel.v1.BeginDecisionRequest
+	(*Refusals)(nil),                         // 39: tessel.cluster.Refusals
+	(*LateMessageRule)(nil),                  // 40: tessel.cluster.LateMessageRule
+	(*Trial)(nil),                            // 41: tessel.cluster.Trial
+	(*KeyStep)(nil),                          // 42: tessel.cluster.KeyStep
+	(*LossRuling)(nil),                       // 43: tessel.cluster.LossRuling
+	(*tesselv1.SetRoomRuleRequest)(nil),      // 44: tessel.v1.SetRoomRuleRequest
+	(*tesselv1.Refusal)(nil),                 // 45: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),                // 46: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),                  // 47: tessel.v1.Report
+	(*tesselv1.Uptime)(nil),                  // 48: tessel.v1.Uptime
+	(*tesselv1.InboxItem)(nil),               // 49: tessel.v1.InboxItem
+	(*tesselv1.Retirement)(nil),              // 50: tessel.v1.Retirement
+	(*tesselv1.Host)(nil),                    // 51: tessel.v1.Host
+	(*tesselv1.FiredTimer)(nil),              // 52: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),                 // 53: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),              // 54: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),                 // 55: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),           // 56: tessel.v1.DecisionToken
+	(*tesselv1.OvertakenRuling)(nil),         // 57: tessel.v1.OvertakenRuling
+	(*tesselv1.DiscardMessagesResponse)(nil), // 58: tessel.v1.DiscardMessagesResponse
+	(*tesselv1.DiscardMessagesRequest)(nil),  // 59: tessel.v1.DiscardMessagesRequest
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	32, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	33, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
-	33, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
-	34, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
-	35, // 4: tessel.cluster.Batch.findings:type_name -> tessel.cluster.Finding
+	34, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
+	35, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
+	36, // 4: tessel.cluster.Batch.findings:type_name -> tessel.cluster.Finding
 	2,  // 5: tessel.cluster.Restoration.earlier:type_name -> tessel.cluster.Restoration
 	3,  // 6: tessel.cluster.Restoration.awaited:type_name -> tessel.cluster.AwaitedRun
 	5,  // 7: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
@@ -3941,61 +4071,67 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	19, // 13: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
 	26, // 14: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
 	20, // 15: tessel.cluster.Command.claims:type_name -> tessel.cluster.Claims
-	36, // 16: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	37, // 16: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	6,  // 17: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
 	13, // 18: tessel.cluster.Command.retire:type_name -> tessel.cluster.Retire
-	37, // 19: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	38, // 19: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
 	12, // 20: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	38, // 21: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	8,  // 22: tessel.cluster.Command.kind_changes:type_name -> tessel.cluster.KindChanges
-	17, // 23: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	28, // 24: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
-	39, // 25: tessel.cluster.Command.key_step:type_name -> tessel.cluster.KeyStep
-	40, // 26: tessel.cluster.Command.loss_ruling:type_name -> tessel.cluster.LossRuling
-	41, // 27: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
-	14, // 28: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	42, // 29: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
-	43, // 30: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	44, // 31: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	45, // 32: tessel.cluster.Upload.sent:type_name -> tessel.v1.Uptime
-	43, // 33: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	9,  // 34: tessel.cluster.KindChanges.changes:type_name -> tessel.cluster.KindChange
-	46, // 35: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	14, // 36: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	11, // 37: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	42, // 38: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	14, // 39: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	47, // 40: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
-	14, // 41: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
-	48, // 42: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
-	49, // 43: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	11, // 44: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	25, // 45: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	23, // 46: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	22, // 47: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	25, // 48: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
-	21, // 49: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	25, // 50: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	50, // 51: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	51, // 52: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 53: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	42, // 54: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	52, // 55: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	26, // 56: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	21, // 57: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	53, // 58: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	34, // 59: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	24, // 60: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	54, // 61: tessel.cluster.Result.unrecorded_rulings:type_name -> tessel.v1.OvertakenRuling
-	29, // 62: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	30, // 63: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	31, // 64: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	25, // 65: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	32, // 21: tessel.cluster.Command.discard_messages:type_name -> tessel.cluster.DiscardMessages
+	39, // 22: tessel.cluster.Command.refusals:type_name -> tessel.cluster.Refusals
+	40, // 23: tessel.cluster.Command.late_message_rule:type_name -> tessel.cluster.LateMessageRule
+	41, // 24: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	8,  // 25: tessel.cluster.Command.kind_changes:type_name -> tessel.cluster.KindChanges
+	17, // 26: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	28, // 27: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	42, // 28: tessel.cluster.Command.key_step:type_name -> tessel.cluster.KeyStep
+	43, // 29: tessel.cluster.Command.loss_ruling:type_name -> tessel.cluster.LossRuling
+	44, // 30: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
+	14, // 31: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	45, // 32: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	46, // 33: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	47, // 34: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	48, // 35: tessel.cluster.Upload.sent:type_name -> tessel.v1.Uptime
+	46, // 36: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	9,  // 37: tessel.cluster.KindChanges.changes:type_name -> tessel.cluster.KindChange
+	49, // 38: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	14, // 39: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	11, // 40: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	45, // 41: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	14, // 42: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	50, // 43: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
+	14, // 44: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
+	51, // 45: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
+	52, // 46: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	11, // 47: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	25, // 48: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	23, // 49: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	22, // 50: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	25, // 51: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
+	21, // 52: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	25, // 53: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	53, // 54: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	54, // 55: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 56: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	45, // 57: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	55, // 58: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	26, // 59: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	21, // 60: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	56, // 61: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	35, // 62: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	24, // 63: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	57, // 64: tessel.cluster.Result.unrecorded_rulings:type_name -> tessel.v1.OvertakenRuling
+	58, // 65: tessel.cluster.Result.discarded:type_name -> tessel.v1.DiscardMessagesResponse
+	29, // 66: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	30, // 67: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	31, // 68: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	25, // 69: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	59, // 70: tessel.cluster.DiscardMessages.request:type_name -> tessel.v1.DiscardMessagesRequest
+	14, // 71: tessel.cluster.DiscardMessages.validity:type_name -> tessel.cluster.Validity
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -4005,6 +4141,7 @@ func file_tessel_cluster_command_proto_init() {
 	}
 	file_tessel_cluster_compare_proto_init()
 	file_tessel_cluster_history_proto_init()
+	file_tessel_cluster_jobs_proto_init()
 	file_tessel_cluster_loss_proto_init()
 	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_site_proto_init()
@@ -4024,6 +4161,9 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Retire)(nil),
 		(*Command_BeginDecision)(nil),
 		(*Command_Unpark)(nil),
+		(*Command_DiscardMessages)(nil),
+		(*Command_Refusals)(nil),
+		(*Command_LateMessageRule)(nil),
 		(*Command_Trial)(nil),
 		(*Command_KindChanges)(nil),
 		(*Command_FireTimer)(nil),
@@ -4055,7 +4195,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

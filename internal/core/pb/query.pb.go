@@ -600,7 +600,9 @@ type Answer struct {
 	// With a commitment in doubt: so many of its shard's forced recoveries, at least, came before it was opened.
 	ForcingsBeforeOpening uint64 `protobuf:"varint,434,opt,name=forcings_before_opening,json=forcingsBeforeOpening,proto3" json:"forcings_before_opening,omitempty"`
 	// The shard has lost no steps in the last day, or an operator lets requests with no date run all the same.
-	TakesUndated  bool `protobuf:"varint,435,opt,name=takes_undated,json=takesUndated,proto3" json:"takes_undated,omitempty"`
+	TakesUndated bool `protobuf:"varint,435,opt,name=takes_undated,json=takesUndated,proto3" json:"takes_undated,omitempty"`
+	// With subjects: the leader knows the filters of version 7. One that does not has no subject that passes them.
+	KnowsLabels   bool `protobuf:"varint,730,opt,name=knows_labels,json=knowsLabels,proto3" json:"knows_labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +914,13 @@ func (x *Answer) GetForcingsBeforeOpening() uint64 {
 func (x *Answer) GetTakesUndated() bool {
 	if x != nil {
 		return x.TakesUndated
+	}
+	return false
+}
+
+func (x *Answer) GetKnowsLabels() bool {
+	if x != nil {
+		return x.KnowsLabels
 	}
 	return false
 }
@@ -1352,7 +1361,9 @@ type Image struct {
 	// Load.run is not live, and must enrol before it takes the subject up. Set by the shard's leader.
 	MustEnrol bool `protobuf:"varint,101,opt,name=must_enrol,json=mustEnrol,proto3" json:"must_enrol,omitempty"`
 	// With a snapshot, or for Load.changes_only: those of the subject's kind, if there are any.
-	KindChanges   *KindChanges `protobuf:"bytes,370,opt,name=kind_changes,json=kindChanges,proto3" json:"kind_changes,omitempty"`
+	KindChanges *KindChanges `protobuf:"bytes,370,opt,name=kind_changes,json=kindChanges,proto3" json:"kind_changes,omitempty"`
+	// Only for a tractor, whose mirror bounds them.
+	Labels        *LabelsRow `protobuf:"bytes,730,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1509,6 +1520,13 @@ func (x *Image) GetMustEnrol() bool {
 func (x *Image) GetKindChanges() *KindChanges {
 	if x != nil {
 		return x.KindChanges
+	}
+	return nil
+}
+
+func (x *Image) GetLabels() *LabelsRow {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
@@ -3083,7 +3101,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\x91\r\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x19tessel/cluster/jobs.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\x91\r\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -3122,7 +3140,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\fwithout_data\x18\x9e\x05 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\vwithoutData\x12)\n" +
 	"\rasks_if_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\vasksIfStale\x123\n" +
 	"\x10asks_about_dates\x18\xb3\x03 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\x0easksAboutDatesB\a\n" +
-	"\x05query\"\x89\r\n" +
+	"\x05query\"\xb7\r\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -3159,7 +3177,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\fmay_be_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06H\x01R\n" +
 	"mayBeStale\x88\x01\x01\x12=\n" +
 	"\x17forcings_before_opening\x18\xb2\x03 \x01(\x04B\x04\xf8\xf3(\x06R\x15forcingsBeforeOpening\x12.\n" +
-	"\rtakes_undated\x18\xb3\x03 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\ftakesUndatedB\b\n" +
+	"\rtakes_undated\x18\xb3\x03 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\ftakesUndated\x12,\n" +
+	"\fknows_labels\x18\xda\x05 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\vknowsLabelsB\b\n" +
 	"\x06answerB\x0f\n" +
 	"\r_may_be_stale\"\xc7\x03\n" +
 	"\aOutcome\x12,\n" +
@@ -3187,7 +3206,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vevents_only\x18f \x01(\bR\n" +
 	"eventsOnly\x12\x10\n" +
 	"\x03run\x18g \x01(\x06R\x03run\x12(\n" +
-	"\fchanges_only\x18\xf2\x02 \x01(\bB\x04\xf8\xf3(\aR\vchangesOnly\"\xdb\x05\n" +
+	"\fchanges_only\x18\xf2\x02 \x01(\bB\x04\xf8\xf3(\aR\vchangesOnly\"\x99\x06\n" +
 	"\x05Image\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -3209,7 +3228,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05after\x18d \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
 	"must_enrol\x18e \x01(\bR\tmustEnrol\x12I\n" +
-	"\fkind_changes\x18\xf2\x02 \x01(\v2\x1b.tessel.cluster.KindChangesB\b\xf8\xf3(\a\x80\xf4(\x01R\vkindChanges\"\xe9\x01\n" +
+	"\fkind_changes\x18\xf2\x02 \x01(\v2\x1b.tessel.cluster.KindChangesB\b\xf8\xf3(\a\x80\xf4(\x01R\vkindChanges\x12<\n" +
+	"\x06labels\x18\xda\x05 \x01(\v2\x19.tessel.cluster.LabelsRowB\b\xf8\xf3(\a\x80\xf4(\x01R\x06labels\"\xe9\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +
@@ -3423,9 +3443,10 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Trial)(nil),                           // 57: tessel.cluster.Trial
 	(*tesselv1.Form)(nil),                   // 58: tessel.v1.Form
 	(*KindChanges)(nil),                     // 59: tessel.cluster.KindChanges
-	(*tesselv1.InboxItem)(nil),              // 60: tessel.v1.InboxItem
-	(*KeyRules)(nil),                        // 61: tessel.cluster.KeyRules
-	(*tesselv1.RequestID)(nil),              // 62: tessel.v1.RequestID
+	(*LabelsRow)(nil),                       // 60: tessel.cluster.LabelsRow
+	(*tesselv1.InboxItem)(nil),              // 61: tessel.v1.InboxItem
+	(*KeyRules)(nil),                        // 62: tessel.cluster.KeyRules
+	(*tesselv1.RequestID)(nil),              // 63: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	26, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -3488,36 +3509,37 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	57, // 57: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
 	58, // 58: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
 	59, // 59: tessel.cluster.Image.kind_changes:type_name -> tessel.cluster.KindChanges
-	6,  // 60: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	56, // 61: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	60, // 62: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	6,  // 63: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
-	61, // 64: tessel.cluster.Standing.key_rules:type_name -> tessel.cluster.KeyRules
-	5,  // 65: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 66: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	41, // 67: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 68: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	6,  // 69: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	6,  // 70: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
-	58, // 71: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 72: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 73: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 74: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	25, // 75: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
-	23, // 76: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	62, // 77: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
-	62, // 78: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 79: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	19, // 80: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
-	62, // 81: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	52, // 82: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	29, // 83: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	41, // 84: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	60, // 60: tessel.cluster.Image.labels:type_name -> tessel.cluster.LabelsRow
+	6,  // 61: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	56, // 62: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	61, // 63: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	6,  // 64: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
+	62, // 65: tessel.cluster.Standing.key_rules:type_name -> tessel.cluster.KeyRules
+	5,  // 66: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 67: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	41, // 68: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 69: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	6,  // 70: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
+	6,  // 71: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
+	58, // 72: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 73: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 74: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 75: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	25, // 76: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 77: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	63, // 78: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
+	63, // 79: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 80: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	19, // 81: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
+	63, // 82: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	52, // 83: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	29, // 84: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	41, // 85: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -3527,6 +3549,7 @@ func file_tessel_cluster_query_proto_init() {
 	}
 	file_tessel_cluster_command_proto_init()
 	file_tessel_cluster_feed_proto_init()
+	file_tessel_cluster_jobs_proto_init()
 	file_tessel_cluster_key_rules_proto_init()
 	file_tessel_cluster_loss_proto_init()
 	file_tessel_cluster_parking_proto_init()
