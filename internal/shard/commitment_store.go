@@ -144,6 +144,9 @@ func (s *commitmentStore) writeRows(before, after *commitment.Record) []byte {
 	s.out.moveIndex(keyRoom().release(before), keyRoom().release(after), nil)
 	s.out.reindex(doubtKey(before), doubtKey(after), id)
 	s.out.reindex(byDeadlineKey(before), byDeadlineKey(after), id)
+	if c.Promise.GetDestination() != "" && s.indexesDestinations {
+		s.out.moveIndex(keyRoom().destination(before), keyRoom().destination(after), id)
+	}
 	from, to := keyRoom().record(before), keyRoom().record(after)
 	if to == nil {
 		s.out.reindex(from, nil, nil)

@@ -124,6 +124,14 @@ const (
 	foundingsStandApart rule = 6
 )
 
+// Finding and mending work.
+const (
+	// A step may give its subject labels, and a due time.
+	subjectsHaveLabels rule = HasLabels
+	// The unsettled commitments are indexed by destination.
+	destinationsAreIndexed rule = 7
+)
+
 // Runs, moves and trials.
 const (
 	// A command that a replica does not know halts it, since its leader did know it.

@@ -32,6 +32,14 @@ const (
 	snapshotTable table = 'z' // subject, position → Snapshot
 	formsTable    table = 'v' // subject → FormsRow
 
+	labelsTable  table = '=' // subject → LabelsRow
+	byLabelTable table = '?' // a label's name, its value, subject →
+	byDueTable   table = '@' // a label's name and value, or two empty texts, due time, subject →
+
+	mailTable     table = '&' // subject → MailRow; subject, 'p', id → Parked, as discarded; subject, 's', receiver, a position, two places → DiscardedMessages
+	untoldTable   table = '<' // receiver, position → RefusedMessage, until its sender's shard has it
+	dropKindTable table = '$' // kind that drops late messages →
+
 	kindChangesTable table = '%' // kind → KindChanges
 
 	rejectedTable table = 'j' // subject, epoch, position, start of the hash → RejectedStep
@@ -46,6 +54,8 @@ const (
 	doubtTable    table = 'b' // subject, ordinal → id
 	deadlineTable table = 'e' // deadline, subject, ordinal → id
 	keyedTable    table = 'K' // idempotency key, subject, ordinal → id; and no key, a subject's tag, that subject →
+
+	destinationTable table = '>' // destination, subject, ordinal → id, while it is unsettled
 
 	contradictedTable table = '!' // when a settlement was contradicted, subject, commitment id →
 

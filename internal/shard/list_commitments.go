@@ -21,7 +21,7 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 		}
 	}
 	// A filter may match little, so what is read is bounded too.
-	l := commitmentPager{view: v, q: q, index: narrowestIndex(q), room: pageOf(q.GetLimit()), effort: page{items: limits.PageItems, bytes: 16 * limits.PageBytes}}
+	l := commitmentPager{view: v, q: q, index: v.indexFor(q), room: pageOf(q.GetLimit()), effort: page{items: limits.PageItems, bytes: 16 * limits.PageBytes}}
 	from, at := l.index.resume(q.GetPageToken())
 	if from == nil {
 		return Refused(invalid("the page token is not from this list"))

@@ -164,6 +164,7 @@ func Stalled(tables Reader, now time.Time) (*tesselv1.Stalled, error) {
 			return s.EchoTimers < limits.PageItems
 		})
 		v.countContradictions(s, now)
+		v.countLate(s, now)
 		v.scanUnder(doubtTable.key(), func(rest, _ []byte) bool {
 			if s.InDoubt++; s.InDoubt == 1 {
 				s.InDoubtExample, _ = cutText(rest)

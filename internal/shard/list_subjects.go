@@ -15,9 +15,12 @@ import (
 
 // listSubjects reads the narrowest index that its filters allow.
 func (v *view) listSubjects(q *tesselv1.ListSubjectsRequest) *pb.Answer {
-	after, valid := pagetoken.After(q.GetPageToken())
+	after, valid := pagetoken.After(q)
 	if !valid {
 		return Refused(invalid("the page token is not from this list"))
+	}
+	if pagetoken.Labelled(q) {
+		return v.listLabelled(q, after)
 	}
 	var indexes []rowKey
 	switch {
@@ -37,7 +40,7 @@ func (v *view) listSubjects(q *tesselv1.ListSubjectsRequest) *pb.Answer {
 	for _, index := range indexes {
 		parts = append(parts, v.pageOfIndex(index, q, after))
 	}
-	return &pb.Answer{Answer: &pb.Answer_Subjects{Subjects: pagetoken.Merge(parts, pagetoken.Limit(q))}}
+	return &pb.Answer{Answer: &pb.Answer_Subjects{Subjects: pagetoken.Merge(parts, q)}}
 }
 
 // pageOfIndex lists an index whose keys go on with a subject. It seeks past whatever the kind and name prefix
@@ -111,9 +114,10 @@ func nextMatch(id string, q *tesselv1.ListSubjectsRequest) string {
 }
 
 func (v *view) summary(subject string) *tesselv1.SubjectSummary {
-	h := v.head(subject)
+	h, labels := v.head(subject), v.labelsOf(subject)
 	return &tesselv1.SubjectSummary{
 		Subject: subject, Epoch: h.Epoch, Holder: v.authority(h.SubjectRow).Holder.GetHost(), Position: h.position,
 		OwesCount: uint32(h.UnsettledItems), InboxCount: uint32(h.InboxItems), RejectedCount: h.RejectedSteps, Retired: h.Retired,
+		Labels: LabelMap(labels), Due: labels.GetDue(),
 	}
 }

@@ -82,6 +82,8 @@ type applying struct {
 	format         uint32
 	// unproven is as in pb.Batch.
 	unproven bool
+	// indexesDestinations says that some batch has had destinationsAreIndexed. Rows are written back between batches too.
+	indexesDestinations bool
 	// mirrors says that this is a Mirror's machine.
 	mirrors bool
 	// applied gathers what this call of Apply has done.

@@ -42,6 +42,9 @@ func NewMirror(subject string, image *pb.Image, format uint32) *Mirror {
 	}
 	r := &Mirror{m: m, h: h}
 	r.add(image.Commitments, image.Timers)
+	if image.Labels != nil {
+		m.replaceLabels(subject, nil, image.Labels)
+	}
 	return r
 }
 
@@ -161,7 +164,7 @@ func (r *Mirror) Unstock() []*tesselv1.InboxItem {
 // settled commitments that nothing waits for, unless they are named, so a copy is smaller.
 func (r *Mirror) Export(kept ...string) (*pb.Image, *pb.Stock) {
 	h, hash := r.h, r.h.hash
-	image := &pb.Image{Authority: r.m.authority(h.SubjectRow), Position: h.position, Hash: hash[:]}
+	image := &pb.Image{Authority: r.m.authority(h.SubjectRow), Position: h.position, Hash: hash[:], Labels: r.m.labelsOf(h.subject)}
 	r.m.commitments.unsettled(h, func(row *commitment.Record) bool {
 		image.Commitments = append(image.Commitments, row.Commitment)
 		return true

@@ -93,7 +93,9 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 	case *pb.Query_Loss:
 		return v.describeLoss()
 	case *pb.Query_Subjects:
-		return v.listSubjects(q.Subjects)
+		answer := v.listSubjects(q.Subjects)
+		answer.KnowsLabels = true
+		return answer
 	case *pb.Query_Parked:
 		return v.listParked(q.Parked)
 	case *pb.Query_Run:
@@ -138,7 +140,8 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 		Position: h.position, Hash: h.hash[:], Recent: v.recent(h),
 		OwesCount: uint32(h.UnsettledItems), InboxCount: uint32(h.InboxItems), RejectedCount: h.RejectedSteps, Retired: h.Retired,
 	}
-	d.ActionWait = v.actionWait(h)
+	labels := v.labelsOf(h.subject)
+	d.ActionWait, d.Labels, d.Due = v.actionWait(h), LabelMap(labels), labels.GetDue()
 	share := page{items: describedItems, bytes: limits.PageBytes / 4}
 	d.Inbox = v.inbox(h, 0, share).Items
 	// Where the subject is bound for must show, however long the queue before that wish.

@@ -164,7 +164,7 @@ func (m *Machine) retire(r *pb.Retire) *pb.Result {
 		return &pb.Result{RetiredAt: h.position}
 	}
 	entry := m.lastEntry(h, cmp.Or(r.Retirement, new(tesselv1.Retirement)))
-	refused := cmp.Or(m.checkInTime(r), h.checkExists(), m.checkAtRest(h, r.IdleAt), m.checkRetirement(&draft{head: h, entry: entry}))
+	refused := cmp.Or(m.checkInTime(r), h.checkExists(), m.checkAtRest(h, r.IdleAt), m.checkNotDue(h, r.IdleAt), m.checkRetirement(&draft{head: h, entry: entry}))
 	if refused != nil || r.DryRun {
 		return refuse(refused)
 	}

@@ -74,6 +74,7 @@ func (m *Machine) loadRules() {
 	if m.rules = m.storedRules(); m.rules > BatchFormat {
 		must(fmt.Errorf("the shard follows rules of format %d, and this version knows only up to %d", m.rules, BatchFormat))
 	}
+	m.indexesDestinations = destinationsAreIndexed.isIn(m.rules)
 }
 
 // adoptRules chooses the rules for a batch, or halts.
@@ -88,6 +89,9 @@ func (m *Machine) adoptRules(format uint32) {
 		}
 		if !usedKeysAreRechecked.isIn(m.rules) && m.follows(usedKeysAreRechecked) {
 			m.beginRecheck()
+		}
+		if !m.indexesDestinations && m.follows(destinationsAreIndexed) {
+			m.indexDestinations()
 		}
 		m.rules = format
 		m.put(rulesTable.key(), encodeNumber(uint64(format)))

@@ -132,6 +132,11 @@ func (m *Machine) check(d *draft) *pb.Result {
 	if duplicate := m.requests.draftRequest(d); duplicate != nil {
 		return duplicate
 	}
+	if changesLabels(d.entry) {
+		if refused := m.checkLabels(d); refused != nil {
+			return refuse(refused)
+		}
+	}
 	if onlyRecords(d.entry) {
 		return nil
 	}
@@ -176,6 +181,9 @@ func (m *Machine) commit(d *draft, link Link) {
 	m.requests.commitRequest(d)
 	if entry.NewForm {
 		m.noteForms(h.subject, entry)
+	}
+	if changesLabels(entry) {
+		m.commitLabels(h.subject, entry)
 	}
 	if onlyRecords(entry) {
 		return

@@ -38,6 +38,7 @@ func (h *head) checkAlive() *tesselv1.Refusal {
 // bury follows a last entry. The tombstone keeps what readers, late messages and the subject's own outbox need.
 func (m *Machine) bury(h *head, last *tesselv1.Entry) {
 	m.closeInbox(h)
+	m.clearDue(h.subject)
 	large := func(position uint64) bool {
 		row, _ := m.get(snapshotKey(h.subject, position))
 		return len(row) > smallStateBytes

@@ -98,7 +98,7 @@ func (v *view) base(h *head, q *pb.GetBase) *pb.Answer {
 		return Refused(invalid("a tractor of version %d is given no subject; upgrade it", runs))
 	}
 	image := v.load(h, new(pb.Load)).GetImage()
-	image.Inbox = nil
+	image.Inbox, image.Labels = nil, v.labelsOf(h.subject)
 	base := &pb.Base{Image: image, EpochFloor: v.restoration().GetEpochFloor(), Reserved: v.reserved(h), AbandonedUnixMs: v.abandonment().GetUnixMs()}
 	stretch := &pb.Recall{Subject: h.subject, Through: h.position, Version: q.Version}
 	// Otherwise the tractor's position is one of another history.

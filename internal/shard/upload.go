@@ -178,7 +178,7 @@ func rejectedKey(subject string, entry *tesselv1.Entry, hash chain.Hash) rowKey 
 
 // onlyBegins reports whether nothing would be lost with an entry.
 func onlyBegins(e *tesselv1.Entry) bool {
-	return e.Begin != nil && e.Request == nil && e.Takes == 0 && len(e.Events)+len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
+	return e.Begin != nil && e.Request == nil && e.Takes == 0 && !changesLabels(e) && len(e.Events)+len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
 }
 
 // salvage keeps what a rejected step proves about a commitment, except for a check's finding, which it returns.

@@ -62,6 +62,8 @@ var deferredTables = [256]owner{
 	releaseTable:    keyNamesNoScope,
 	keyedTable:      keyNamesNoScope,
 	deadlineTable:   keyNamesNoScope,
+
+	destinationTable: keyNamesNoScope,
 }
 
 // deferred reports whether a row may lag behind a machine.

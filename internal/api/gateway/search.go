@@ -40,14 +40,14 @@ func (s *service) ListSubjects(ctx context.Context, req *tesselv1.ListSubjectsRe
 	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
-	return pagetoken.Merge(parts, limit), nil
+	return pagetoken.Merge(parts, req), nil
 }
 
 func checkSearch(req *tesselv1.ListSubjectsRequest) *tesselv1.Refusal {
 	if err := cmp.Or(subject.CheckLabel("kind", cmp.Or(req.Kind, "any")), subject.CheckLabel("host", cmp.Or(req.Host, "any"))); err != nil {
 		return refusal.New(refusal.Invalid, "%v", err)
 	}
-	if _, valid := pagetoken.After(req.PageToken); !valid {
+	if _, valid := pagetoken.After(req); !valid {
 		return refusal.New(refusal.Invalid, "page_token did not come from this listing")
 	}
 	return cmp.Or(checkFilterText("name_prefix", req.NamePrefix), checkFilterText("name_contains", req.NameContains))

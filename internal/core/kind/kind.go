@@ -75,6 +75,9 @@ type Output struct {
 	Cancels  []string
 	Messages []*tesselv1.Message
 	Timers   []*tesselv1.Timer
+	// Labels and Due are as in an entry.
+	Labels []*tesselv1.Label
+	Due    *tesselv1.Due
 	// Retire makes the step the subject's last.
 	Retire bool
 	// Unreadable goes with a refusal: this code does not know the command or cannot decode it, as other code may.

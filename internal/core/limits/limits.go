@@ -16,6 +16,14 @@ const (
 	FailureBytes = 256
 )
 
+// A subject's labels and due time.
+const (
+	Labels = 16
+	// LabelChanges lets one step remove them all, and set as many.
+	LabelChanges   = 2 * Labels
+	DueReasonBytes = 255
+)
+
 // Shards bounds those of one site.
 const Shards = 1024
 

@@ -33,7 +33,7 @@ func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
 	if bytes > decisionBytes {
 		return refusal.New(refusal.TooLarge, "the step has about %d bytes; the limit is %d", bytes, decisionBytes)
 	}
-	if refused := cmp.Or(d.checkTimers(out.Timers), d.checkTerms(out.Opens), d.checkKeys(out.Opens), d.checkOpens(out.Opens), d.checkRetirement(out), d.checkTimeKnown(out)); refused != nil {
+	if refused := cmp.Or(d.checkTimers(out.Timers), d.checkTerms(out.Opens), d.checkKeys(out.Opens), d.checkOpens(out.Opens), d.checkRetirement(out), d.checkTimeKnown(out), d.checkLabels(out)); refused != nil {
 		return refused
 	}
 	claims := slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Key != "" })
@@ -55,6 +55,10 @@ func size(out *kind.Output) int {
 	for _, timer := range out.Timers {
 		bytes += timer.SizeVT() + fieldBytes
 	}
+	for _, label := range out.Labels {
+		bytes += label.SizeVT() + fieldBytes
+	}
+	bytes += out.Due.SizeVT()
 	for _, open := range out.Opens {
 		bytes += open.Promise.SizeVT() + changeBytes
 	}

@@ -205,6 +205,7 @@ func (d *Draft) add(out *kind.Output) {
 		}
 		d.take(change)
 	}
+	entry.Labels, entry.Due = extend(entry.Labels, out.Labels), cmp.Or(out.Due, entry.Due)
 	d.cancels = append(d.cancels, out.Cancels...)
 	if out.Retire {
 		d.retire()

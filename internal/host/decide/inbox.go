@@ -47,6 +47,8 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 		d.take(commitment.OnRuling(d.view.owed.get(item.Ruling.Commitment), item.Ruling))
 	case *tesselv1.InboxItem_OvertakenRuling:
 		d.step.Entry.OvertakenRulings = []*tesselv1.OvertakenRuling{item.OvertakenRuling}
+	case *tesselv1.InboxItem_Discarded:
+		d.step.Entry.Discarded = item.Discarded
 	case *tesselv1.InboxItem_Cancel:
 		d.take(commitment.Cancel(d.view.owed.get(item.Cancel.Commitment), item.Cancel.By, item.Cancel.Reason))
 	case *tesselv1.InboxItem_EndEcho:

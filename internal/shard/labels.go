@@ -1,0 +1,156 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pagetoken"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+)
+
+// A subject's labels and due time are in a row of their own, which only the steps that change them read. No host holds them.
+// The subject is listed under each label, and by its due time both under each label and under none. So no listing has to filter.
+
+// HasLabels is the first format in which a step can set labels or a due time.
+const HasLabels = 7
+
+// LabelsAwaitFinish refuses those under an earlier format.
+func LabelsAwaitFinish() *tesselv1.Refusal {
+	return refusal.AwaitsFinish("a label or a due time", HasLabels)
+}
+
+func changesLabels(e *tesselv1.Entry) bool { return e.Labels != nil || e.Due != nil }
+
+func labelsKey(subject string) rowKey { return labelsTable.key().last(subject) }
+
+// labelled starts the keys that an index has under a label, which may be nil.
+func (t table) labelled(label *tesselv1.Label) rowKey {
+	return t.key().text(label.GetName()).text(label.GetValue())
+}
+
+// labelsOf returns nil for a subject that has neither a label nor a due time.
+func (v *view) labelsOf(subject string) *pb.LabelsRow {
+	return read[pb.LabelsRow](v, labelsKey(subject))
+}
+
+// checkLabels is for an entry that changes them.
+func (m *Machine) checkLabels(d *draft) *tesselv1.Refusal {
+	if !m.follows(subjectsHaveLabels) {
+		d.entry.Labels, d.entry.Due = nil, nil // As a replica of that format's release does not see them.
+		return nil
+	}
+	if refused := asInvalid(cmp.Or(subject.CheckLabels(d.entry.Labels), subject.CheckDue(d.entry.Due))); refused != nil || d.entry.Labels == nil {
+		return refused
+	}
+	most := limits.Labels
+	if len(d.entry.Labels) > limits.LabelChanges {
+		return refusal.New(refusal.TooLarge, "the step sets or removes %d labels; the limit is %d", len(d.entry.Labels), limits.LabelChanges)
+	}
+	if d.byTractor && !m.mirrors {
+		most *= 2 // One that was upgraded with no link has forgotten the earlier labels, and its steps must not be rejected for that.
+	}
+	before := m.labelsOf(d.head.subject)
+	if count := len(relabelled(before, d.entry).Labels); count > max(most, len(before.GetLabels())) {
+		return refusal.New(refusal.TooLarge, "the step leaves %s with %d labels; the limit is %d", d.head.subject, count, limits.Labels)
+	}
+	return nil
+}
+
+// relabelled is a row, which may be nil, after an entry.
+func relabelled(before *pb.LabelsRow, e *tesselv1.Entry) *pb.LabelsRow {
+	after := &pb.LabelsRow{Labels: slices.Clone(before.GetLabels()), Due: cmp.Or(e.Due, before.GetDue())}
+	for _, label := range e.Labels {
+		i, found := slices.BinarySearchFunc(after.Labels, label.Name, func(l *tesselv1.Label, name string) int { return strings.Compare(l.Name, name) })
+		if found {
+			after.Labels = slices.Delete(after.Labels, i, i+1)
+		}
+		if label.Value != "" {
+			after.Labels = slices.Insert(after.Labels, i, label)
+		}
+	}
+	if after.Due.GetBy() == nil {
+		after.Due = nil
+	}
+	return after
+}
+
+// commitLabels stores what an entry changes of them.
+func (c *common) commitLabels(subject string, e *tesselv1.Entry) {
+	before := c.labelsOf(subject)
+	c.replaceLabels(subject, before, relabelled(before, e))
+}
+
+// clearDue is for a subject that retires. It keeps its labels.
+func (c *common) clearDue(subject string) {
+	if !c.follows(subjectsHaveLabels) {
+		return
+	}
+	if row := c.labelsOf(subject); row.GetDue() != nil {
+		c.replaceLabels(subject, row, &pb.LabelsRow{Labels: row.Labels})
+	}
+}
+
+// replaceLabels writes only what differs. before may be nil.
+func (w *rowWriter) replaceLabels(subject string, before, after *pb.LabelsRow) {
+	switch empty := after.SizeVT() == 0; {
+	case before == nil && empty, before != nil && bytes.Equal(pb.Encode(before), pb.Encode(after)):
+		return
+	case empty:
+		w.remove(labelsKey(subject))
+	default:
+		w.write(labelsKey(subject), after)
+	}
+	was, is := labelIndexKeys(subject, before), labelIndexKeys(subject, after)
+	for _, key := range was {
+		if !slices.Contains(is, key) {
+			w.remove(rowKey(key))
+		}
+	}
+	for _, key := range is {
+		if !slices.Contains(was, key) {
+			w.insert(rowKey(key), nil)
+		}
+	}
+}
+
+func labelIndexKeys(subject string, row *pb.LabelsRow) (keys []string) {
+	byDue := func(label *tesselv1.Label) {
+		if due := row.GetDue(); due != nil {
+			keys = append(keys, string(byDueTable.labelled(label).last(pagetoken.DuePlace(due.By, subject))))
+		}
+	}
+	byDue(nil)
+	for _, label := range row.GetLabels() {
+		keys = append(keys, string(byLabelTable.labelled(label).last(subject)))
+		byDue(label)
+	}
+	return keys
+}
+
+// checkNotDue keeps a subject that waits for something from being retired as idle.
+func (m *Machine) checkNotDue(h *head, idleAt uint64) *tesselv1.Refusal {
+	if idleAt == 0 || !m.follows(subjectsHaveLabels) {
+		return nil
+	}
+	if due := m.labelsOf(h.subject).GetDue(); due != nil {
+		return wrongState("%s is not idle: it is due by %s", h.subject, dueInWords(due))
+	}
+	return nil
+}
+
+// LabelMap gives a row's labels as the API does. The row may be nil.
+func LabelMap(row *pb.LabelsRow) (labels map[string]string) {
+	for _, label := range row.GetLabels() {
+		if labels == nil {
+			labels = map[string]string{}
+		}
+		labels[label.Name] = label.Value
+	}
+	return labels
+}
