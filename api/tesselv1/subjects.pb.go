@@ -1204,7 +1204,7 @@ type ListCommitmentsRequest struct {
 	OpenedBefore *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=opened_before,json=openedBefore,proto3" json:"opened_before,omitempty"`
 	// If set, only those whose `reopened` has this value.
 	Reopened *bool `protobuf:"varint,24,opt,name=reopened,proto3,oneof" json:"reopened,omitempty"`
-	// Only those for this destination.
+	// Only those for this destination. With no subject, key or states, only those that are unsettled.
 	Destination string `protobuf:"bytes,25,opt,name=destination,proto3" json:"destination,omitempty"`
 	// Only those that show a contradiction or a stray report.
 	Contradicted  bool `protobuf:"varint,26,opt,name=contradicted,proto3" json:"contradicted,omitempty"`

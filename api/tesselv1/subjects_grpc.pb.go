@@ -65,7 +65,7 @@ type SubjectsClient interface {
 	FollowFeed(ctx context.Context, in *FollowFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FeedPage], error)
 	// ListRejected lists the steps that a tractor recorded and the shard rejected.
 	ListRejected(ctx context.Context, in *ListRejectedRequest, opts ...grpc.CallOption) (*RejectedPage, error)
-	// ListSubjects lists a site's subjects in order of their ids, and wakes none.
+	// ListSubjects lists subjects in order of their ids, or else of their due times, and wakes none.
 	ListSubjects(ctx context.Context, in *ListSubjectsRequest, opts ...grpc.CallOption) (*SubjectPage, error)
 	ListCommitments(ctx context.Context, in *ListCommitmentsRequest, opts ...grpc.CallOption) (*CommitmentPage, error)
 	GetCommitment(ctx context.Context, in *GetCommitmentRequest, opts ...grpc.CallOption) (*Commitment, error)
@@ -331,7 +331,7 @@ type SubjectsServer interface {
 	FollowFeed(*FollowFeedRequest, grpc.ServerStreamingServer[FeedPage]) error
 	// ListRejected lists the steps that a tractor recorded and the shard rejected.
 	ListRejected(context.Context, *ListRejectedRequest) (*RejectedPage, error)
-	// ListSubjects lists a site's subjects in order of their ids, and wakes none.
+	// ListSubjects lists subjects in order of their ids, or else of their due times, and wakes none.
 	ListSubjects(context.Context, *ListSubjectsRequest) (*SubjectPage, error)
 	ListCommitments(context.Context, *ListCommitmentsRequest) (*CommitmentPage, error)
 	GetCommitment(context.Context, *GetCommitmentRequest) (*Commitment, error)

@@ -13,7 +13,7 @@ func (m *Machine) inTime(valid *pb.Validity) bool {
 	return m.term == valid.Term && m.clock <= valid.UntilMs
 }
 
-// bounded is a Post or an Unpark.
+// bounded is a command that has a validity.
 type bounded interface {
 	GetSubject() string
 	GetValidity() *pb.Validity

@@ -95,9 +95,12 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 	if refused := to.shutsOut(front); refused != nil {
 		return 0, refused
 	}
-	before, in := h.LastSequence, intake{m: m, h: h, parked: h.Retired}
+	before, in, dropped := h.LastSequence, intake{m: m, h: h, parked: h.Retired}, false
 	for _, parcel := range front.Parcels {
-		if to.lacks(parcel) {
+		if lacks := to.lacks(parcel); lacks && h.Retired && m.dropsLate(h) {
+			to.take(parcel)
+			dropped = true
+		} else if lacks {
 			item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
 				From: q.from, Position: parcel.Position, Index: parcel.Index,
 				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
@@ -118,7 +121,7 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 		}
 		count++
 	}
-	if h.LastSequence != before {
+	if h.LastSequence != before || dropped {
 		m.saveMarks(to, front)
 		m.save(h)
 	}

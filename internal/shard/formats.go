@@ -130,6 +130,12 @@ const (
 	subjectsHaveLabels rule = HasLabels
 	// The unsettled commitments are indexed by destination.
 	destinationsAreIndexed rule = 7
+	// A refused message shows on its sender.
+	refusalsAreShown rule = ShowsRefusals
+	// A kind may drop the messages to its retired subjects.
+	lateMessagesMayBeDropped rule = DropsLateMessages
+	// An operator may discard undelivered messages, and a retired subject keeps who discarded its parked work.
+	discardsAreRecorded rule = 7
 )
 
 // Runs, moves and trials.

@@ -38,6 +38,8 @@ type Applied struct {
 	Settled []subject.Hash
 	// Handled counts the new entries that handle a request, a message or a timer.
 	Handled uint64
+	// RefusedMessages counts those that refuse a message, and DroppedMessages the messages that retired subjects dropped.
+	RefusedMessages, DroppedMessages uint64
 	// Stirred lists the subjects whose inboxes grew, or that were handed or taken
 	// over with work pending, perhaps with repeats.
 	Stirred []string
@@ -331,6 +333,12 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 		return refuse(m.recovery.noteReclaimed(c.KeysReclaimed))
 	case *pb.Command_Unpark:
 		return m.unpark(c.Unpark)
+	case *pb.Command_DiscardMessages:
+		return m.discardMessages(c.DiscardMessages)
+	case *pb.Command_Refusals:
+		return refuse(m.takeRefusals(c.Refusals))
+	case *pb.Command_LateMessageRule:
+		return refuse(m.setLateMessageRule(c.LateMessageRule))
 	case *pb.Command_Trial:
 		return refuse(m.trial(c.Trial))
 	case *pb.Command_Sending:

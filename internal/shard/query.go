@@ -150,6 +150,7 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	}
 	d.Parked, d.ParkedCount = v.pageOfParked(h.subject, nil, share).Parked, uint32(h.ParkedItems)
 	d.Undelivered, d.UndeliveredCount = v.undelivered(h, share), uint32(h.OutboxItems)
+	v.describeMail(d, share)
 	owes, timers := share, share
 	v.commitments.unsettled(h, func(row *commitment.Record) bool {
 		return gather(&owes, &d.Owes, v.explained(h, commitment.Shown(row)))

@@ -191,6 +191,7 @@ func (m *Machine) commit(d *draft, link Link) {
 	if d.taken != nil {
 		m.parking.commitTake(d)
 		m.keepOvertaken(d)
+		m.noteRefusedMessage(d)
 	}
 	m.commitments.commit(d)
 	m.commitments.keepDroppedAnswer(d)

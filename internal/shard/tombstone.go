@@ -67,6 +67,7 @@ func (m *Machine) closeInbox(h *head) {
 	for _, item := range m.inbox(h, 0, page{items: unbounded, bytes: unbounded}).Items {
 		m.inboxes.dequeue(h, item)
 		switch {
+		case item.GetMessage() != nil && item.ParkedId == 0 && m.dropsLate(h):
 		case item.GetMessage() != nil, item.GetRequest() != nil:
 			item.Discard = nil // No entry can record that now.
 			m.parking.strand(h, m.parking.parkedRow(h, item))
@@ -101,6 +102,7 @@ func (pk *parkingStore) discardStranded(h *head, u *pb.Unpark) *tesselv1.Refusal
 		return noSuchItem(h, u.Id)
 	}
 	pk.removeParked(h, SenderOf(row.Item), row)
+	pk.recordDiscard(h, row, u.Discard)
 	if id := row.Item.GetRequest().GetId(); id != nil && pk.follows(strandedRequestsAreKept) {
 		pk.put(discardedKey(h.subject, id), nil)
 	}

@@ -69,6 +69,7 @@ type Gap struct {
 	// Envelope has no parcels.
 	Envelope *pb.Parcels
 	Unkept   *pb.UnkeptRow
+	Discards Discards
 }
 
 // mayHaveGaps spares most new leaders a look at every queue.
@@ -102,7 +103,7 @@ func Gaps(tables Reader, after Queue) (gaps []Gap, last Queue, err error) {
 			if site := v.site(SiteOf(q.to)); hasGap(q, row, site) && !v.unsearched(SiteOf(q.to), site, q.from) {
 				e := v.envelope(q)
 				e.FromCuts = v.cuts(q.from)
-				gaps = append(gaps, Gap{e, row})
+				gaps = append(gaps, Gap{e, row, v.discards(q)})
 			}
 		}
 	})

@@ -112,6 +112,9 @@ func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 		e.Retires = nil // As a replica of that format's release does not see it.
 	}
 	e.RetiresLater = e.RetiresLater && a.follows(retirementsAreDeferred)
+	if gone := e.Discarded; gone != nil && a.follows(discardsAreRecorded) {
+		refused = cmp.Or(refused, checkSubject(gone.To), checkName("who discards them", gone.By), checkReason(gone.Reason))
+	}
 	if e.Parked != nil {
 		refused = cmp.Or(refused, checkParking(e))
 	}

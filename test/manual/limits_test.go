@@ -45,9 +45,9 @@ func TestEveryCodeIsListedWithItsStatuses(t *testing.T) {
 
 // limitSources names the constants behind each row of the page, in the row's order.
 var limitSources = map[string]string{
-	"Subject id":                   "core/limits.SubjectBytes",
-	"Name of a site, kind or host": "core/limits.LabelBytes",
-	"Request id, key, `by`; name of a command, event, action or timer": "core/limits.NameBytes",
+	"Subject id":                          "core/limits.SubjectBytes",
+	"Name of a site, kind, host or label": "core/limits.LabelBytes",
+	"Request id, key, `by`, a label's value; name of a command, event, action or timer": "core/limits.NameBytes",
 	"`reason`":                                              "core/limits.ReasonBytes",
 	"A request's or a message's data":                       "core/limits.RequestBytes",
 	"`queue_seconds`":                                       "core/limits.QueueTime",
@@ -81,6 +81,9 @@ var limitSources = map[string]string{
 	"Commitments that are open or in doubt":                              "core/limits.Unsettled core/limits.UnsettledBytes",
 	"Of those, commitments that follow another":                          "core/limits.Followers",
 	"Timers":                                        "core/limits.Timers core/limits.TimerBytes",
+	"Labels":                                        "core/limits.Labels core/limits.LabelChanges",
+	"The reason of its due time":                    "core/limits.DueReasonBytes",
+	"Its refused messages that are shown":           "core/limits.RefusedMessages",
 	"Large reports in its inbox":                    "core/limits.InboxBytes core/limits.SmallReportBytes",
 	"Requests and messages in its inbox":            "core/limits.InboxItems core/limits.InboxBytes",
 	"Of those, requests":                            "core/limits.QueuedItems core/limits.QueuedBytes",

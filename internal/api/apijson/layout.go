@@ -24,6 +24,8 @@ type field struct {
 	kind       protoreflect.Kind
 	// data says that it is shown inline if it holds JSON.
 	list, data, time bool
+	// pairs says that it is a map, which is always of texts.
+	pairs bool
 	// message is nil for a scalar and for a time.
 	message *layout
 }
@@ -48,7 +50,7 @@ func build(message protoreflect.MessageDescriptor, begun map[protoreflect.FullNa
 	begun[message.FullName()] = l
 	for i := range message.Fields().Len() {
 		d := message.Fields().Get(i)
-		f := &field{descriptor: d, number: d.Number(), index: i, name: d.TextName(), kind: d.Kind(), list: d.IsList()}
+		f := &field{descriptor: d, number: d.Number(), index: i, name: d.TextName(), kind: d.Kind(), list: d.IsList(), pairs: d.IsMap()}
 		f.data = f.name == inlineKey && f.kind == protoreflect.BytesKind && !f.list
 		if f.time = d.Message() != nil && d.Message().FullName() == "google.protobuf.Timestamp"; d.Message() != nil && !f.time {
 			f.message = build(d.Message(), begun)

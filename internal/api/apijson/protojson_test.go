@@ -33,6 +33,10 @@ func fill(random *rand.Rand, m protoreflect.Message, depth int) {
 	for i := range m.Descriptor().Fields().Len() {
 		switch field := m.Descriptor().Fields().Get(i); {
 		case random.IntN(3) == 0 || depth == 0 && field.Message() != nil:
+		case field.IsMap():
+			for pairs, text := m.Mutable(field).Map(), protoreflect.ValueOf(""); random.IntN(3) > 0 && pairs.Len() < 3; {
+				pairs.Set(anyValue(random, field, text, depth).MapKey(), anyValue(random, field, text, depth))
+			}
 		case field.IsList():
 			for list := m.Mutable(field).List(); random.IntN(3) > 0 && list.Len() < 3; {
 				list.Append(anyValue(random, field, list.NewElement(), depth))

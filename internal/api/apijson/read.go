@@ -92,6 +92,8 @@ func (r *reader) field(l *layout, f *field, key []byte) error {
 			data = appendCompact(nil, data)
 		}
 		r.out = protowire.AppendBytes(protowire.AppendTag(r.out, f.number, protowire.BytesType), data)
+	case f.pairs:
+		return r.delegate(l, f, key, r.next())
 	case f.message != nil && !f.list:
 		return r.nested(f, key)
 	case f.message != nil && r.peek() == '[':

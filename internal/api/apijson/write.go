@@ -32,7 +32,12 @@ func (w *writer) message(l *layout, wire []byte) {
 	base := len(w.values)
 	w.gather(l, wire)
 	values := w.values[base:]
-	slices.SortStableFunc(values, func(a, b value) int { return a.field.index - b.field.index })
+	slices.SortStableFunc(values, func(a, b value) int {
+		if a.field == b.field && a.field.pairs {
+			return bytes.Compare(a.half(1).bytes, b.half(1).bytes)
+		}
+		return a.field.index - b.field.index
+	})
 	w.out = append(w.out, '{')
 	for i, v := range values {
 		f := v.field
@@ -46,10 +51,15 @@ func (w *writer) message(l *layout, wire []byte) {
 		if i == 0 || values[i-1].field != f {
 			if w.key(f.name); f.list {
 				w.out = append(w.out, '[')
+			} else if f.pairs {
+				w.out = append(w.out, '{')
 			}
 		}
-		if w.value(v); f.list && (i == len(values)-1 || values[i+1].field != f) {
+		w.value(v)
+		if last := i == len(values)-1 || values[i+1].field != f; last && f.list {
 			w.out = append(w.out, ']')
+		} else if last && f.pairs {
+			w.out = append(w.out, '}')
 		}
 	}
 	w.out, w.values = append(w.out, '}'), w.values[:base]
@@ -98,14 +108,34 @@ func cutValue(f *field, number protowire.Number, form protowire.Type, wire []byt
 	return v, wire[size:]
 }
 
+// half is the key of a map's item, which has the number 1, or its value.
+func (v value) half(wanted protowire.Number) value {
+	for wire := v.bytes; len(wire) > 0; {
+		number, form, size := protowire.ConsumeTag(wire)
+		if size < 0 {
+			break
+		}
+		var half value
+		if half, wire = cutValue(v.field, number, form, wire[size:]); number == wanted {
+			return half
+		}
+	}
+	return value{field: v.field}
+}
+
 func (w *writer) key(name string) { w.out = append(append(append(w.out, '"'), name...), `":`...) }
 
 func (w *writer) value(v value) {
 	switch f := v.field; f.kind {
 	case protoreflect.MessageKind:
-		if f.time {
+		switch {
+		case f.time:
 			w.time(v)
-		} else {
+		case f.pairs:
+			w.text(v.half(1))
+			w.out = append(w.out, ':')
+			w.text(v.half(2))
+		default:
 			w.message(f.message, v.bytes)
 		}
 	case protoreflect.StringKind:

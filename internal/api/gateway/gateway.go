@@ -96,6 +96,8 @@ type Config struct {
 	Operator Operator
 	// Visit finds another site, or returns nil for one that is not known. It may be nil.
 	Visit func(site string) *Site
+	// Others names the sites that Visit finds.
+	Others []string
 	// Uplink serves a tractor's link, and returns why it ended. It may be nil.
 	Uplink func(context.Context, *uplink.Wire) error
 	// Backup writes a backup of the site. It is nil on a tractor.
@@ -146,7 +148,7 @@ func Start(config Config) (*Gateway, error) {
 		polls:       newPolls(),
 		freezes:     newFreezes(config.Env.Clock),
 		settlements: settle.NewWaits(g.awaiting),
-		home:        &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
+		home:        &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit, others: config.Others,
 		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(config.Env.Cores), keys: config.Keys, onBoard: config.OnBoard, log: log,
 	}
 	subjects.crowd.settler, _ = config.Backend.(Settler)

@@ -18,22 +18,41 @@ import (
 // shardsAtOnce bounds the queries that one listing has under way.
 const shardsAtOnce = 32
 
-// ListSubjects asks every shard for its share of a page, and merges them.
+// ListSubjects lists those of one site, or of all.
 func (s *service) ListSubjects(ctx context.Context, req *tesselv1.ListSubjectsRequest) (*tesselv1.SubjectPage, error) {
-	at, refused := s.site(cmp.Or(req.Site, s.home.Name))
-	if refused = cmp.Or(refused, checkSearch(req)); refused != nil {
+	if refused := checkSearch(req); refused != nil {
 		return nil, refused
 	}
+	if now := s.clock.Now(); req.Late && (req.DueBefore == nil || now.Before(req.DueBefore.AsTime())) {
+		req = req.CloneVT()
+		req.DueBefore = timestamppb.New(now)
+	}
+	if req.AllSites {
+		return s.listAllSites(ctx, req)
+	}
+	at, refused := s.site(cmp.Or(req.Site, s.home.Name))
+	if refused != nil {
+		return nil, refused
+	}
+	return at.listSubjects(ctx, req)
+}
+
+// listSubjects asks every shard for its share of a page, and merges them.
+func (at *Site) listSubjects(ctx context.Context, req *tesselv1.ListSubjectsRequest) (*tesselv1.SubjectPage, error) {
 	// Subjects are spread by hash, so a shard seldom has much more than an even share. If one has, the page is short.
 	limit, share := pagetoken.Limit(req), req.CloneVT()
-	share.Limit = uint32(min(limit, 3*limit/(2*at.Shards)+8))
+	share.Limit, share.AllSites = uint32(min(limit, 3*limit/(2*at.Shards)+8)), false
 	parts := make([]*tesselv1.SubjectPage, at.Shards)
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(shardsAtOnce)
 	for i := range parts {
 		asking.Go(func() error {
 			answer, err := shard{at.Backend, uint32(i)}.query(ctx, &pb.Query{Query: &pb.Query_Subjects{Subjects: share}})
-			parts[i] = answer.GetSubjects()
+			if answer.GetKnowsLabels() || !pagetoken.Labelled(req) {
+				parts[i] = answer.GetSubjects()
+			} else if refusal.Is(err, refusal.Invalid) {
+				return nil // A leader of version 6 has no such subject, and cannot read the token.
+			}
 			return err
 		})
 	}
@@ -46,6 +65,17 @@ func (s *service) ListSubjects(ctx context.Context, req *tesselv1.ListSubjectsRe
 func checkSearch(req *tesselv1.ListSubjectsRequest) *tesselv1.Refusal {
 	if err := cmp.Or(subject.CheckLabel("kind", cmp.Or(req.Kind, "any")), subject.CheckLabel("host", cmp.Or(req.Host, "any"))); err != nil {
 		return refusal.New(refusal.Invalid, "%v", err)
+	}
+	if len(req.Labels) > limits.Labels {
+		return refusal.New(refusal.Invalid, "there are %d labels; the limit is %d", len(req.Labels), limits.Labels)
+	}
+	for _, filter := range req.Labels {
+		if _, err := subject.ParseLabel(filter); err != nil {
+			return refusal.New(refusal.Invalid, "%v", err)
+		}
+	}
+	if req.DueBefore != nil && !req.DueBefore.IsValid() {
+		return refusal.New(refusal.Invalid, "due_before is not a valid time")
 	}
 	if _, valid := pagetoken.After(req); !valid {
 		return refusal.New(refusal.Invalid, "page_token did not come from this listing")
@@ -82,6 +112,10 @@ func (s *service) spellOut(req *tesselv1.ListCommitmentsRequest, site string) *t
 	req = req.CloneVT()
 	if req.Key != "" {
 		req.Key = subject.FullKey(site, req.Key)
+	}
+	// Settled work is indexed by no destination, so it is listed only if it is asked for.
+	if req.Destination != "" && len(req.States) == 0 && req.Subject == "" && req.Key == "" && !req.Contradicted {
+		req.States = []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT}
 	}
 	if req.Overdue {
 		if now := s.clock.Now(); req.DueBefore == nil || now.Before(req.DueBefore.AsTime()) {

@@ -26,6 +26,7 @@ type service struct {
 	tesselv1.UnimplementedSubjectsServer
 	home    *Site
 	visit   func(site string) *Site
+	others  []string
 	clock   env.Clock
 	freezes *freezes
 	lanes   lane.Pool

@@ -76,6 +76,8 @@ const (
 	// OutboxItems and OutboxBytes count messages that are not yet delivered.
 	OutboxItems = 100_000
 	OutboxBytes = 64 << 20
+	// RefusedMessages is how many of its latest refused messages are shown on it.
+	RefusedMessages = 8
 )
 
 // Requests that wait for their settlements.

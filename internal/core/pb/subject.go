@@ -11,3 +11,6 @@ func (q *Query) Subject() string {
 		q.GetHolder().GetSubject(), q.GetAtWork().GetSubject(), q.GetState().GetSubject(),
 	)
 }
+
+// GetSubject names the sender of the messages.
+func (d *DiscardMessages) GetSubject() string { return d.GetRequest().GetSubject() }

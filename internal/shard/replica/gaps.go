@@ -154,7 +154,7 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 			}
 			echo := shard.EchoOfMessages(entry, gap.Envelope.FromCuts)
 			for i, message := range entry.Messages {
-				if message.To == gap.Envelope.GetTo() && (entry.Position < last.Position || uint32(i) <= last.Index) {
+				if message.To == gap.Envelope.GetTo() && (entry.Position < last.Position || uint32(i) <= last.Index) && !gap.Discards.Has(entry.Position, uint32(i)) {
 					parcels = append(parcels, &pb.Parcel{
 						Position: entry.Position, Index: uint32(i), Content: &pb.Parcel_Message{Message: message},
 						Era: last.Era, Leaps: last.Leaps, EchoMs: echo.MS, EchoUntilUnixMs: echo.UntilUnixMS,
