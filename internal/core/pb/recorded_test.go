@@ -18,6 +18,7 @@ func FuzzARecordedEntryHasTheEventsOfTheWholeOne(f *testing.F) {
 		Position: 7, Epoch: 2, Run: 9, Time: &timestamppb.Timestamp{Seconds: 5, Nanos: 6}, NewForm: true, Takes: 3,
 		Request: &tesselv1.Handled{Digest: 4}, Events: []*tesselv1.Event{{Type: "a", Version: 2, Data: []byte("x")}, {Type: "b"}},
 	}))
+	f.Add(pb.Encode(&tesselv1.Entry{Position: 8, Retires: &tesselv1.Retirement{}}))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		whole, part := new(tesselv1.Entry), &tesselv1.Entry{Position: 1, NewForm: true, Events: []*tesselv1.Event{{Type: "earlier"}}}
 		err := pb.DecodeRecorded(part, raw)
@@ -27,6 +28,9 @@ func FuzzARecordedEntryHasTheEventsOfTheWholeOne(f *testing.F) {
 		require.NoError(t, err)
 		part.Time = nil
 		want := &tesselv1.Entry{Position: whole.Position, Run: whole.Run, NewForm: whole.NewForm, Events: whole.Events}
+		if whole.Retires != nil {
+			want.Retires = &tesselv1.Retirement{}
+		}
 		require.True(t, proto.Equal(want, part), "%v", part)
 	})
 }
