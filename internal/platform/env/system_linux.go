@@ -5,21 +5,9 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-// Go's monotonic clock stops during a suspend, which would stretch a lease.
-func (systemClock) Uptime() time.Duration {
-	var now unix.Timespec
-	// A raw call, for the reason given at socket.
-	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0); errno != 0 {
-		panic("env: CLOCK_BOOTTIME is unavailable: " + errno.Error())
-	}
-	return time.Duration(now.Nano())
-}
 
 func origin(path string) string {
 	var stat unix.Statx_t
