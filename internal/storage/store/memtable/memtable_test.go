@@ -150,3 +150,13 @@ func TestRowsAndJournalsComeInTheOrderOfTheirKeys(t *testing.T) {
 		require.Equal(t, rows, subjects)
 	}
 }
+
+func TestAScanOfOneTableDoesNotSortTheNext(t *testing.T) {
+	table := memtable.New(new(memtable.Pool))
+	for n := range keys {
+		table.Put([]byte(key(n)), []byte("row"))
+	}
+	before := table.Bytes()
+	require.NoError(t, table.View().Over(nothing{}).Scan([]byte("p"), []byte("q"), func(_, _ []byte) bool { return true }))
+	require.Equal(t, before, table.Bytes(), "sorted rows take memory")
+}

@@ -14,7 +14,7 @@ func (l *layer) Passed() int { return l.passed + l.below.Passed() }
 
 func (l *layer) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	more, next := true, bytes.Clone(from)
-	// A table's rows are put in order only once the scan reaches it.
+	// A table's rows are put in order only once the scan reaches it. One that ends where a table begins does not.
 	var ordered *tree
 	table := -1
 	visitOwn := func(before []byte) bool {
@@ -26,7 +26,7 @@ func (l *layer) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 				})
 			}
 			following := max(table+1, tableOf(next))
-			if !more || following > tableOf(before) {
+			if !more || following > tableOf(before) || following == tableOf(before) && len(before) == 1 {
 				return more
 			}
 			if table, ordered = following, nil; shard.Scanned([]byte{byte(table)}) || table == tableOf(from) && InOneTable(from, to) {
