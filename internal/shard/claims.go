@@ -136,7 +136,7 @@ func (u *unwrittenClaims) write(claims ...unwrittenClaim) {
 func (u *unwrittenClaims) unwritten() bool { return u.count > 0 }
 
 func (u *unwrittenClaims) writeBack(scope Scope) {
-	if scope.All {
+	if scope.All || scope.Queues {
 		for _, claims := range u.bySubject.From(hashmap.Print{}) {
 			u.write(*claims...)
 		}

@@ -15,6 +15,8 @@ type Scope struct {
 	Subject, Lane string
 	// Pending is the index of the subjects that have work.
 	Pending bool
+	// Queues is the index of the outboxes that are not empty.
+	Queues bool
 }
 
 // Everything is the scope of a checkpoint, a digest or a listing.
@@ -110,7 +112,7 @@ func (s Scope) coversSpan(from, to []byte) bool {
 	}
 	var within rowKey
 	switch by := deferredTables[ownTable(from)]; {
-	case by == writtenThrough, by == neverLags, s.Pending && table(from[0]) == pendingTable:
+	case by == writtenThrough, by == neverLags, s.Pending && table(from[0]) == pendingTable, s.Queues && table(from[0]) == queueTable:
 		return bytes.Compare(to, []byte{from[0] + 1}) <= 0
 	case by == keyStartsWithQueue && !deferred(from):
 		within = messagesOfSender(from)

@@ -91,7 +91,11 @@ func (d *deferrer) chores() string {
 		stalled, err = shard.Stalled(d.tables, time.UnixMilli(0))
 	}
 	require.NoError(d, err)
-	return fmt.Sprint(pending, stalled)
+	scope = shard.Scope{Queues: true}
+	require.NoError(d, d.machine.WriteBack(d.tables, scope))
+	queues, err := shard.Queues(scope.Confine(d.tables))
+	require.NoError(d, err)
+	return fmt.Sprint(pending, stalled, queues)
 }
 
 // checkpoint writes everything back, which must leave the rows of a replica that defers nothing.
