@@ -15,7 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/host/crashguard"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
@@ -36,7 +36,7 @@ const (
 	firstRest, longestRest = time.Minute, time.Hour
 	// keptSuspects bounds the inputs that have killed less often. A power cut can add one.
 	keptSuspects   = 1024
-	encoderSuspect = host.EncoderSuspect
+	encoderSuspect = crashguard.EncoderSuspect
 )
 
 // The file's places.

@@ -8,7 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
-	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/host/load"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -98,7 +98,7 @@ func (s *steward) keep(ctx context.Context, now glance) (time.Duration, error) {
 		s.tidyDue = true
 		return 0, errors.New("the answer came from a replica that is behind")
 	}
-	readAt, err := host.WhenRead(s.cfg.Subject, standing.Inbox, asked, s.cfg.Env.Clock, func(q *pb.Query) (*pb.Answer, error) { return s.session.Query(ctx, q) })
+	readAt, err := load.WhenRead(s.cfg.Subject, standing.Inbox, asked, s.cfg.Env.Clock, func(q *pb.Query) (*pb.Answer, error) { return s.session.Query(ctx, q) })
 	if err != nil {
 		return 0, err
 	}

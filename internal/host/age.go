@@ -24,9 +24,9 @@ func (a *incarnation) refusedForGood(cause any) bool {
 // timeFor is the uptime, to within a sweep. Only a request with a time to live is worth a system call.
 func (h *Host) timeFor(timeToLive bool) time.Duration {
 	if timeToLive {
-		return h.clock.Uptime()
+		return h.Clock.Uptime()
 	}
-	return time.Duration(h.sweptAt.Load())
+	return time.Duration(h.SweptAt.Load())
 }
 
 func hasTimeToLive(send *tesselv1.SendRequest) bool { return send.QueueSeconds > 0 }
@@ -72,25 +72,15 @@ func (a *incarnation) shed(wait time.Duration, why func() *tesselv1.Refusal) {
 	}
 }
 
-// shardClock tells a shard's clock from this host's, as of a load. It is zero on a tractor, whose steps may wait.
-type shardClock struct {
-	aheadMS int64
-	term    uint64
-}
-
-func (a *incarnation) readShardClock(reading *pb.Validity) shardClock {
-	return shardClock{int64(reading.GetFromMs()) - a.uptime().Milliseconds(), reading.GetTerm()}
-}
-
 // validity bounds a step of an epoch that is not yet known to have begun. A later step needs none, since a fence stops it.
 func (a *incarnation) validity(f *flight) *pb.Validity {
-	if f.epoch == a.epoch || a.shardClock.term == 0 {
+	if f.epoch == a.epoch || a.shardClock.Term == 0 {
 		return nil
 	}
 	span := limits.CommandAge + limits.Crossing(int(f.bytes))
 	if f.request != nil {
 		span = min(span, f.request.patience())
 	}
-	from := uint64(a.uptime().Milliseconds() + a.shardClock.aheadMS)
-	return &pb.Validity{Term: a.shardClock.term, FromMs: from, UntilMs: from + uint64(span.Milliseconds())}
+	from := uint64(a.uptime().Milliseconds() + a.shardClock.AheadMS)
+	return &pb.Validity{Term: a.shardClock.Term, FromMs: from, UntilMs: from + uint64(span.Milliseconds())}
 }

@@ -28,10 +28,7 @@ type alarm struct {
 	report        bool
 }
 
-func (a *incarnation) onBoard() bool {
-	h := a.table.host
-	return h.provisional != nil || h.onBoard != nil && h.onBoard(a.id)
-}
+func (a *incarnation) onBoard() bool { return a.table.Policy.OnBoard(a.id) }
 
 // stepAlarm takes a step that only time calls for, or arranges a turn for the next.
 func (a *incarnation) stepAlarm() bool {
@@ -64,21 +61,16 @@ func (a *incarnation) stepDating() bool {
 // datingCause is the cause of a step that dates commitments.
 type datingCause struct{}
 
-func (a *incarnation) timeInDoubt() bool {
-	p := a.table.host.provisional
-	return p != nil && p.Undated() != nil
-}
+func (a *incarnation) timeInDoubt() bool { return a.table.Policy.Undated() != nil }
 
 // Age implements decide.Host.
-func (a *incarnation) Age(then *tesselv1.Uptime) (age time.Duration) {
-	if p := a.table.host.provisional; p != nil {
-		age, _ = p.Age(then)
-	}
+func (a *incarnation) Age(then *tesselv1.Uptime) time.Duration {
+	age, _ := a.table.Policy.Age(then)
 	return age
 }
 
 func (a *incarnation) stepDue() bool {
-	p, now := a.table.host.provisional, env.BoundsOf(a.table.host.clock)
+	p, now := &a.table.Policy, env.BoundsOf(a.table.Clock)
 	if a.stepDating() { // After the reading, which a link may have moved on.
 		return true
 	}
@@ -86,7 +78,7 @@ func (a *incarnation) stepDue() bool {
 	if !found {
 		return false
 	}
-	if p != nil && p.Linked() {
+	if p.Provisional && p.Linked() {
 		due = due.Add(inboxGrace)
 	}
 	if now.Earliest.Before(due) {
@@ -155,14 +147,14 @@ type acceptanceID struct {
 // reportDue goes by the uptime for an acceptance that is undated, or is dated in the future, since the site's clocks were ahead then or are behind now.
 // earlier is a.misdated as the last look left it.
 func (a *incarnation) reportDue(c *tesselv1.Commitment, now env.Bounds, earlier map[acceptanceID]time.Duration) time.Time {
-	p, due, longest := a.table.host.provisional, c.Acceptance.ReportBy.AsTime(), commitment.LongestSilence(c)
-	if heard := c.Acceptance.Undated; heard != nil && p != nil {
+	p, due, longest := &a.table.Policy, c.Acceptance.ReportBy.AsTime(), commitment.LongestSilence(c)
+	if heard := c.Acceptance.Undated; heard != nil {
 		if age, known := p.Age(heard); known {
 			return now.Earliest.Add(time.Duration(c.ReportWithinMs)*time.Millisecond - age)
 		}
 	}
 	id := acceptanceID{c.Id, commitment.ReportBy(c)}
-	if p == nil || earlier[id] == 0 && due.Sub(p.SiteTime()) <= longest {
+	if !p.Provisional || earlier[id] == 0 && due.Sub(p.SiteTime()) <= longest {
 		return due
 	}
 	if a.misdated == nil {
@@ -177,10 +169,10 @@ func (a *incarnation) reportDue(c *tesselv1.Commitment, now env.Bounds, earlier 
 
 // timerWaits reports whether one that is due may not fire yet, and if so arranges to look again.
 func (a *incarnation) timerWaits(set *tesselv1.SetTimer) bool {
-	switch p := a.table.host.provisional; {
+	switch {
 	case set.SetAt > a.saved: // A timer that keeps setting itself in the past must leave room for requests.
 		a.lookAgainIn(moment)
-	case p != nil && p.SpoolFull():
+	case a.table.Policy.SpoolFull():
 		a.lookAgainIn(recheck)
 	default:
 		return false
@@ -203,9 +195,7 @@ func (a *incarnation) leaveToInbox(timer alarm) {
 // lookAgainAt makes sure of a turn, with its chores, once the site's clock has come to a time.
 func (a *incarnation) lookAgainAt(at time.Time, now env.Bounds) {
 	wait := at.Sub(now.Earliest)
-	if p := a.table.host.provisional; p != nil {
-		p.AwaitsTime(wait)
-	}
+	a.table.Policy.AwaitsTime(wait)
 	a.lookAgainIn(wait)
 }
 
@@ -213,7 +203,7 @@ func (a *incarnation) lookAgainAt(at time.Time, now env.Bounds) {
 // but by its own clock, which may be a little ahead.
 func (a *incarnation) lookAgainIn(wait time.Duration) {
 	h, at := a.table.host, a.uptime()+min(max(wait, time.Millisecond), longestAlarm)
-	if a.setAlarm(at); h.provisional != nil || wait < h.memory.Idle && !h.overBudget() {
+	if a.setAlarm(at); h.Policy.Provisional || wait < h.Memory.Idle && !h.OverBudget() {
 		a.firstCheckAt = max(a.firstCheckAt, at+longestAlarm)
 	} else if wait <= recheck {
 		a.firstCheckAt = max(a.firstCheckAt, at+recheck)

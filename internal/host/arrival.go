@@ -23,7 +23,7 @@ type arrival struct {
 // arrive leaves a batch for the crew, so that the core which finds the subjects is the one that runs them.
 // A placed request is admitted at once, since it has been offered before and must not fall further behind.
 func (t *table) arrive(batch arrival) {
-	batch.at = t.host.clock.Uptime()
+	batch.at = t.Clock.Uptime()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !batch.placed && !t.closed {
@@ -74,7 +74,7 @@ func (t *table) admitSome(batch *arrival, first, count int, kit *kit) {
 		a, refused := t.subjects.at(ids[i]), (*tesselv1.Refusal)(nil)
 		if batch.placed {
 			a, refused = t.open(send.Subject)
-		} else if a == nil || t.closed || a.heldBy.Load() != t.run.Load() {
+		} else if a == nil || t.closed || a.heldBy.Load() != t.Run.Load() {
 			kit.replies.Add(batch.replyTo, first+i, nil)
 			continue
 		}
@@ -96,7 +96,7 @@ func (t *table) admitSome(batch *arrival, first, count int, kit *kit) {
 // deliver leaves a request in its subject's mail, if there is room. onHost is the weight that the host has already.
 func (t *table) deliver(a *incarnation, r *request, placed bool, onHost int64) *tesselv1.Refusal {
 	if t.schedule(a); placed && t.yielding.Load() == 0 {
-		a.mail.invited = t.run.Load()
+		a.mail.invited = t.Run.Load()
 	}
 	switch weight := int64(r.weight); {
 	case len(r.send.Data) > limits.RequestBytes:
@@ -104,7 +104,7 @@ func (t *table) deliver(a *incarnation, r *request, placed bool, onHost int64) *
 	case a.queued.Load()+weight > subjectQueueWeight:
 		return refusal.New(refusal.Overloaded, "too many requests wait for %s", a.id)
 	case onHost+weight > hostQueueWeight:
-		return refusal.New(refusal.Overloaded, "too many requests wait on host %s", t.host.self.Name)
+		return refusal.New(refusal.Overloaded, "too many requests wait on host %s", t.Self.Name)
 	}
 	a.queued.Add(int64(r.weight))
 	a.mail.requests.push(r)

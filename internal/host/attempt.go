@@ -12,7 +12,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host/crashguard"
 	"github.com/tessel-freight/tessel/internal/host/executor"
+	"github.com/tessel-freight/tessel/internal/host/kinds"
 )
 
 // attempt is the one start that a release allows. It is made only by the step
@@ -26,15 +28,15 @@ type attempt struct {
 	// next is for the list of its stage, and the others are for openAttempts.
 	next, older, newer *attempt
 	commitment         *tesselv1.Commitment
-	action             *action
+	action             *kinds.Action
 	// claimed decides between starting the action and withdrawing it: the first to set it wins.
 	claimed atomic.Bool
 	// overtaken means that a cancel, a ruling or a report has come since. A performer that has yet to send must not.
 	overtaken atomic.Bool
 	call      executor.Call
 	lease
-	// trial is nil unless its first try is suspected.
-	trial *callTrial
+	// probe is nil unless its first try is suspected.
+	probe *crashguard.CallProbe
 	// lapsed means that the performer was told that it had no lease, so its result says nothing of its target.
 	lapsed atomic.Bool
 	// result is that of its last call.
@@ -70,40 +72,40 @@ func (at *attempt) Withdraw() { at.of.tell(func() { at.of.withdraw(at) }) }
 // Perform implements executor.Job. It starts the action, if the lease holds and it is not withdrawn first.
 func (at *attempt) Perform() {
 	at.prefetchCall()
-	ctx := at.table.host.ctx
-	trial := at.takeTrial(ctx)
+	ctx := at.table.Ctx
+	trial := at.takeProbe(ctx)
 	if holds, denied := at.awaitLease(ctx); !holds || !at.call.Begin() {
-		trial.end(false)
+		trial.End(false)
 		at.forgo(denied)
 		return
 	}
 	at.makeCall(trial)
 }
 
-// takeTrial begins the trial of a first try, if it has one.
-func (at *attempt) takeTrial(ctx context.Context) *callTrial {
-	trial := at.trial
-	at.trial = nil
-	trial.begin(ctx) // A shard that cannot save the note grants no lease either.
+// takeProbe begins the trial of a first try, if it has one.
+func (at *attempt) takeProbe(ctx context.Context) *crashguard.CallProbe {
+	trial := at.probe
+	at.probe = nil
+	trial.Begin(ctx) // A shard that cannot save the note grants no lease either.
 	return trial
 }
 
 // makeCall calls the performer, unless a withdrawal has come first.
-func (at *attempt) makeCall(trial *callTrial) {
+func (at *attempt) makeCall(trial *crashguard.CallProbe) {
 	if at.claimed.Swap(true) {
-		trial.end(false)
+		trial.End(false)
 		at.call.Leave()
 		return
 	}
 	t, h := at.table, at.table.host
 	t.ending.actions.Add(1)
-	leased := kind.WithLease(h.ctx, at.checkLease)
+	leased := kind.WithLease(h.Ctx, at.checkLease)
 	at.call.Do(leased, executor.Performance{Commitment: at.commitment, Call: at.do, Excused: at.lapsed.Load}, func(result kind.Result) {
-		trial.end(true)
+		trial.End(true)
 		at.keepWait(result.RetryAfter)
 		t.ending.actions.Add(-1)
-		if h.provisional != nil {
-			at.endedAt = h.clock.Uptime()
+		if h.Policy.Starter != nil {
+			at.endedAt = h.Clock.Uptime()
 		}
 		at.result = result
 		at.mailResult()
@@ -115,7 +117,7 @@ func (at *attempt) do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
 	if err := at.lateRepeat(); err != nil {
 		return kind.Result{Ending: kind.NotSent, Reason: err.Error()}
 	}
-	return at.table.host.weighLookup(ctx, c, &at.action.system, at.action.Do(ctx, c))
+	return at.table.host.weighLookup(ctx, c, &at.action.System, at.action.Do(ctx, c))
 }
 
 func (at *attempt) mailResult() {
@@ -131,22 +133,13 @@ func (at *attempt) mailResult() {
 // forgo is for one that got no lease, or no room. denied may be nil.
 func (at *attempt) forgo(denied *pb.Result) { at.of.tell(func() { at.of.leaseDenied(at, denied) }) }
 
-// await returns the zero value if ctx ends first.
-func await[T any](ctx context.Context, c <-chan T) (value T) {
-	select {
-	case value = <-c:
-	case <-ctx.Done():
-	}
-	return value
-}
-
 // settlement is what a result proves, or nil.
 func (h *Host) settlement(result kind.Result, basis tesselv1.Basis) *tesselv1.Settlement {
 	return h.settlementIn(new(tesselv1.Settlement), result, basis)
 }
 
 func (h *Host) settlementIn(s *tesselv1.Settlement, result kind.Result, basis tesselv1.Basis) *tesselv1.Settlement {
-	s.Basis, s.By, s.Reason, s.Data = basis, h.self.Name, result.Reason, result.Data
+	s.Basis, s.By, s.Reason, s.Data = basis, h.Self.Name, result.Reason, result.Data
 	switch result.Ending {
 	case kind.Done:
 		s.State = tesselv1.CommitmentState_FULFILLED
@@ -178,7 +171,7 @@ func (h *Host) report(c *tesselv1.Commitment, result kind.Result) *report {
 	case result.Ending == kind.NotSent:
 		report.Outcome = &tesselv1.Report_Unstarted{Unstarted: true}
 	case accepts(c, result):
-		report.Outcome = &tesselv1.Report_Accepted{Accepted: &tesselv1.Acceptance{By: h.self.Name, Reason: refusal.Clip(result.Reason)}}
+		report.Outcome = &tesselv1.Report_Accepted{Accepted: &tesselv1.Acceptance{By: h.Self.Name, Reason: refusal.Clip(result.Reason)}}
 	case result.Ending == kind.Accepted:
 		report.Outcome = &tesselv1.Report_Unknown{Unknown: refusal.Clip(takenOn + result.Reason)}
 	default:

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host/base"
 )
 
 // A request, an outcome or a finding has a place among the inbox's items: it follows those that the wakes before it announced.
@@ -133,8 +133,8 @@ func (a *incarnation) awaitsWord(c *tesselv1.Commitment) bool {
 func (a *incarnation) survey() {
 	a.reading = true
 	era, wakes, rest := a.era, a.wakes, backlog{seen: a.seen}
-	a.table.reads.submit(jobFunc(func() {
-		last, err := a.table.scanInbox(a.id, rest.seen, func(item *tesselv1.InboxItem) { rest.see(item.Sequence, wordOf(item)) })
+	a.table.reads.Submit(base.JobFunc(func() {
+		last, err := a.table.loads.ScanInbox(a.id, rest.seen, func(item *tesselv1.InboxItem) { rest.see(item.Sequence, wordOf(item)) })
 		a.tell(func() {
 			switch {
 			case a.era != era:
@@ -149,19 +149,4 @@ func (a *incarnation) survey() {
 			}
 		})
 	}))
-}
-
-// scanInbox visits a subject's items after a sequence, and returns the last page.
-func (t *table) scanInbox(id string, after uint64, visit func(*tesselv1.InboxItem)) (*pb.Inbox, error) {
-	for {
-		answer, err := t.query(inboxQuery(id, after))
-		page := answer.GetInbox()
-		for _, item := range page.GetItems() {
-			after = item.Sequence
-			visit(item)
-		}
-		if !page.GetMore() || len(page.Items) == 0 {
-			return page, err
-		}
-	}
 }

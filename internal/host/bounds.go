@@ -35,19 +35,8 @@ const (
 	maxHelpers = 256
 	// stepsPerTurn lets answers and other subjects through while one subject is hot.
 	stepsPerTurn = 128
-	// longTurn ends a turn of slow steps sooner, so that the subject's actions go on beside a backlog.
-	longTurn = time.Second
-	// turnOnBoard stands in for that on a tractor. A halt waits for one turn to be owed, and for another to start.
-	turnOnBoard = 10 * time.Millisecond
 	// askedAhead is how many inbox items have their settled commitments read together.
-	askedAhead = 128
-	// hostLoads is shared out among the shards, so that one with no leader cannot use it all. A server of a large
-	// site runs the subjects of only two or three shards, so each share must be enough by itself.
-	hostLoads     = 768
-	minShardLoads = 2
-	maxShardLoads = 32
-	// maxSlowLoads is how many may leave their places to others, because their kinds' code is slow.
-	maxSlowLoads   = 256
+	askedAhead     = 128
 	maxWakeBacklog = 20_000 // For each shard.
 	maxShardReads  = 32
 	// stepReleases keeps a step within the part of an entry that handlers may not fill.
@@ -59,14 +48,9 @@ const (
 // Spans.
 const (
 	// helpAfter is how long turns wait behind others before the crew's size is looked at.
-	helpAfter = time.Millisecond
-	closeWait = 2 * time.Second
-	// A turn that lasts hungAfter is named. Its handler is given up after giveUpAfter, or sooner if a hand-over waits for it.
-	hungAfter          = 10 * time.Second
-	giveUpAfter        = 30 * time.Second
-	hurriedGiveUpAfter = time.Second
-	watchEvery         = 500 * time.Millisecond
-	checkTimeout       = time.Minute
+	helpAfter    = time.Millisecond
+	closeWait    = 2 * time.Second
+	checkTimeout = time.Minute
 	// findingWait is how long a subject waits for a check that may explain a late refusal.
 	findingWait = 5 * time.Second
 	// outboxWait is how long a refusal for a full outbox holds back steps that send.

@@ -26,8 +26,8 @@ type catchUpCause struct {
 }
 
 func (a *incarnation) stepCatchUp() bool {
-	p := a.table.host.provisional
-	if p == nil || a.table.endingActions.Load() {
+	p := &a.table.Policy
+	if !p.Provisional || a.table.endingActions.Load() {
 		return false
 	}
 	ids := p.PutOffHandlers()
@@ -64,7 +64,7 @@ func (a *incarnation) tryToCatchUp(id string) bool {
 		a.lookAgainIn(next.at - a.uptime())
 		return false
 	}
-	if next.tries > 0 && a.table.host.provisional.SpoolFull() { // Tries have no bound, unlike outcomes.
+	if next.tries > 0 && a.table.Policy.SpoolFull() { // Tries have no bound, unlike outcomes.
 		a.lookAgainIn(recheck)
 		return false
 	}

@@ -10,7 +10,10 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/host/base"
+	"github.com/tessel-freight/tessel/internal/host/crashguard"
 	"github.com/tessel-freight/tessel/internal/host/executor"
+	"github.com/tessel-freight/tessel/internal/host/kinds"
 )
 
 // repeatsBeforeCheck is how many repeats may end unknown before each is followed by a check.
@@ -30,17 +33,17 @@ func (a *incarnation) startChecks() {
 	}
 	var due []dueCheck
 	for _, c := range a.view.Owed(commitment.InDoubt.Has) {
-		action := a.kind.actions[c.Promise.Action]
+		action := a.kind.Actions[c.Promise.Action]
 		// One that lost its key after a restore must not ask about, or close, the key of another.
 		if action == nil || c.AwaitingKey || a.checking[c.Id] || a.awaitsWord(c) {
 			continue
 		}
 		repeats := a.repeats(c, action)
-		if !repeats && !action.canCheck {
+		if !repeats && !action.Checks {
 			a.noteWithheld(c, action)
 		}
 		// A closed key makes a check safe at any time. The quiet time only spares an earlier run, and not past the deadline.
-		if !repeats && !action.canCheck || a.quiet() && (repeats || !c.Overdue) && !c.Promise.StartsOffline {
+		if !repeats && !action.Checks || a.quiet() && (repeats || !c.Overdue) && !c.Promise.StartsOffline {
 			continue
 		}
 		if r := a.retries[c.Id]; !r.inDoubt {
@@ -54,7 +57,7 @@ func (a *incarnation) startChecks() {
 			}
 			a.firstCheckAt = max(a.firstCheckAt, a.retries[c.Id].at)
 		}
-		if !repeats && !a.rests(c, checkCall) && !a.delayed(c.Id) {
+		if !repeats && !a.rests(c, crashguard.CheckCall) && !a.delayed(c.Id) {
 			due = append(due, dueCheck{c, a.retries[c.Id].at})
 		}
 	}
@@ -62,8 +65,8 @@ func (a *incarnation) startChecks() {
 	slices.SortStableFunc(due, func(x, y dueCheck) int { return cmp.Compare(x.since, y.since) })
 	for _, next := range due {
 		c := next.c
-		action, ownEpoch := a.kind.actions[c.Promise.Action], c.Release.GetEpoch() == a.epoch
-		call, taken := a.seats.Take(action.checks, a, c, 0)
+		action, ownEpoch := a.kind.Actions[c.Promise.Action], c.Release.GetEpoch() == a.epoch
+		call, taken := a.seats.Take(action.CheckPool, a, c, 0)
 		if !taken {
 			continue
 		}
@@ -71,27 +74,27 @@ func (a *incarnation) startChecks() {
 			a.checking = map[string]bool{}
 		}
 		a.checking[c.Id] = true
-		trial := a.trialOfCall(c, checkCall)
+		trial := a.probeOfCall(c, crashguard.CheckCall)
 		var hold *pb.Confirm
-		if a.retries[c.Id].fruitless > 0 && a.table.host.provisional == nil {
+		if a.retries[c.Id].fruitless > 0 && !a.table.Policy.Provisional {
 			hold = &pb.Confirm{Run: a.run, Subject: a.id}
 		}
-		a.table.host.goroutines.Go(func() { a.check(&call, action, c, ownEpoch, hold, trial) })
+		a.table.Goroutines.Go(func() { a.check(&call, action, c, ownEpoch, hold, trial) })
 	}
 }
 
 // repeats reports whether a commitment that may have run is to be sent again. Both its promise and this host's code must allow that.
-func (a *incarnation) repeats(c *tesselv1.Commitment, action *action) bool {
+func (a *incarnation) repeats(c *tesselv1.Commitment, action *kinds.Action) bool {
 	r := a.retries[c.Id]
-	checkDue := r.unasked && (action.checksAfter(c, c.Repeats) || r.refused && action.canCheck && c.EchoMs == 0)
+	checkDue := r.unasked && (checksAfter(action, c, c.Repeats) || r.refused && action.Checks && c.EchoMs == 0)
 	// A server checks what only a tractor may repeat. A harmless one waits instead, since the tractor would take a closed key for a refusal.
-	awaitsRepeat := a.mayStart(c) || c.Promise.Repeat == tesselv1.Repeat_HARMLESS
-	return commitment.MayRepeat(c) && !wasTakenOn(c) && action.repeat == c.Promise.Repeat && awaitsRepeat && !checkDue && a.whyNoRepeat(c, action) == ""
+	awaitsRepeat := a.table.Policy.MayStart(c) || c.Promise.Repeat == tesselv1.Repeat_HARMLESS
+	return commitment.MayRepeat(c) && !wasTakenOn(c) && action.Repeat == c.Promise.Repeat && awaitsRepeat && !checkDue && a.whyNoRepeat(c, action) == ""
 }
 
 // checksAfter reports whether a check follows a commitment's nth repeat. One that was restored could not go on under a fresh key.
-func (action *action) checksAfter(c *tesselv1.Commitment, n uint32) bool {
-	return action.canCheck && n >= repeatsBeforeCheck && c.EchoMs == 0
+func checksAfter(action *kinds.Action, c *tesselv1.Commitment, n uint32) bool {
+	return action.Checks && n >= repeatsBeforeCheck && c.EchoMs == 0
 }
 
 // refusedAfterCheck reports whether what refused a call may be a key that a check has closed.
@@ -99,33 +102,33 @@ func (action *action) checksAfter(c *tesselv1.Commitment, n uint32) bool {
 func (at *attempt) refusedAfterCheck(result kind.Result) bool {
 	c := at.commitment
 	inherited := c.Repeats > 0 && !at.of.failed[c.Id].fromFirst
-	return result.Ending == kind.Failed && (c.Repeats > repeatsBeforeCheck || inherited || c.FreshKeys < c.SuspectKeys) && at.action.checksAfter(c, repeatsBeforeCheck)
+	return result.Ending == kind.Failed && (c.Repeats > repeatsBeforeCheck || inherited || c.FreshKeys < c.SuspectKeys) && checksAfter(at.action, c, repeatsBeforeCheck)
 }
 
 // MayHaveClosedKey implements decide.Host. A check can follow a doubt that is never saved,
 // so recording the doubt says nothing of this host's earlier checks, or of a holder's since the release.
 func (a *incarnation) MayHaveClosedKey(c *tesselv1.Commitment) bool {
-	action, r := a.kind.actions[c.Promise.Action], a.retries[c.Id]
+	action, r := a.kind.Actions[c.Promise.Action], a.retries[c.Id]
 	heldBetween := a.draft.Step().Entry.Epoch > c.Release.GetEpoch()+1
-	return action == nil || action.canCheck && (!r.unasked || r.askedKey == c.IdempotencyKey || a.checking[c.Id] || heldBetween)
+	return action == nil || action.Checks && (!r.unasked || r.askedKey == c.IdempotencyKey || a.checking[c.Id] || heldBetween)
 }
 
-func (a *incarnation) check(call *executor.Call, action *action, c *tesselv1.Commitment, ownEpoch bool, hold *pb.Confirm, trial *callTrial) {
+func (a *incarnation) check(call *executor.Call, action *kinds.Action, c *tesselv1.Commitment, ownEpoch bool, hold *pb.Confirm, trial *crashguard.CallProbe) {
 	h := a.table.host
-	noted := trial.begin(h.ctx)
-	ctx, cancel := context.WithTimeout(h.ctx, checkTimeout)
+	noted := trial.Begin(h.Ctx)
+	ctx, cancel := context.WithTimeout(h.Ctx, checkTimeout)
 	defer cancel()
 	ask := &pb.AskAtWork{Subject: a.id, Commitment: c.Id, Run: c.Release.GetRun(), Repeated: c.Repeats > 0}
 	if !noted || !a.stillHolds(ctx, hold) || (!ownEpoch || ask.Repeated) && h.StillAtWork(ctx, ask) {
-		trial.end(false)
+		trial.End(false)
 		a.tell(func() { a.checked(call, c, nil) })
 		return
 	}
 	check := func(ctx context.Context, c *tesselv1.Commitment) kind.Result {
-		return h.weighLookup(ctx, c, &action.system, action.Check(ctx, c))
+		return h.weighLookup(ctx, c, &action.System, action.Check(ctx, c))
 	}
 	call.Do(ctx, executor.Performance{Commitment: c, Call: check}, func(result kind.Result) {
-		trial.end(true)
+		trial.End(true)
 		a.tell(func() { a.checked(call, c, a.weighCheck(c, action, result)) })
 	})
 }
@@ -135,7 +138,7 @@ func (a *incarnation) stillHolds(ctx context.Context, hold *pb.Confirm) bool {
 	if hold == nil {
 		return true
 	}
-	result := a.table.confirm(ctx, hold)
+	result := a.table.Confirm(ctx, hold)
 	if result != nil && result.Verdict != pb.Verdict_ACCEPTED {
 		a.tell(func() {
 			if a.run == hold.Run {
@@ -153,23 +156,23 @@ const AnyHost = ""
 func (h *Host) StillAtWork(ctx context.Context, ask *pb.AskAtWork) bool {
 	here := make(chan bool, 1)
 	h.AtWork(ask.Subject, ask.Commitment, func(atWork bool) { here <- atWork })
-	switch shard := h.table(ask.Subject).shard; {
-	case await(ctx, here):
+	switch shard := h.table(ask.Subject).Number; {
+	case base.Await(ctx, here):
 		return true
 	case ask.Run == 0:
 		return false
-	case h.provisional != nil:
+	case h.Policy.Provisional:
 		// A tractor hears others only through its site, and so hears none while it is offline.
-		answer, _ := h.cluster.Query(ctx, shard, &pb.Query{Query: &pb.Query_AtWork{AtWork: ask}})
+		answer, _ := h.Cluster.Query(ctx, shard, &pb.Query{Query: &pb.Query_AtWork{AtWork: ask}})
 		return answer.GetAtWork() || ctx.Err() != nil
 	case h.inquire == nil:
 		return false
 	case ask.Repeated:
 		return h.inquire(ctx, AnyHost, ask.Subject, ask.Commitment) || ctx.Err() != nil
 	default:
-		answer, err := h.cluster.Query(ctx, shard, &pb.Query{Relaxed: true, Query: &pb.Query_Run{Run: ask.Run}})
+		answer, err := h.Cluster.Query(ctx, shard, &pb.Query{Relaxed: true, Query: &pb.Query_Run{Run: ask.Run}})
 		other := answer.GetRun().GetHost()
-		return err != nil || other != nil && other.Name != h.self.Name && h.inquire(ctx, other.Name, ask.Subject, ask.Commitment)
+		return err != nil || other != nil && other.Name != h.Self.Name && h.inquire(ctx, other.Name, ask.Subject, ask.Commitment)
 	}
 }
 

@@ -124,10 +124,10 @@ func (a *incarnation) delayed(id string) bool {
 }
 
 // Self implements decide.Host.
-func (a *incarnation) Self() *tesselv1.Host { return a.table.host.self }
+func (a *incarnation) Self() *tesselv1.Host { return a.table.Self }
 
 // Format implements decide.Host.
-func (a *incarnation) Format() uint32 { return a.table.host.Format() }
+func (a *incarnation) Format() uint32 { return a.table.Format() }
 
 // OnTractor implements decide.Host.
 func (a *incarnation) OnTractor() bool { return a.onBoard() }
@@ -151,18 +151,13 @@ func numberOf(id string) (number uint64) {
 }
 
 // SiteTime implements decide.Host.
-func (a *incarnation) SiteTime(own time.Time) time.Time {
-	if p := a.table.host.provisional; p != nil {
-		return p.SiteTime()
-	}
-	return own
-}
+func (a *incarnation) SiteTime(own time.Time) time.Time { return a.table.Policy.AtSite(own) }
 
 // startDraft asks whether a tractor knows the time before it reads the clock, since a link may come between the two.
 func (a *incarnation) startDraft() {
 	var undated *tesselv1.Uptime
-	if p := a.table.host.provisional; p != nil {
-		undated, a.kit.now = p.Undated(), time.Time{}
+	if a.table.Policy.Provisional {
+		undated, a.kit.now = a.table.Policy.Undated(), time.Time{}
 	}
 	if a.draft.Start(a.view, a, a.kit.stepTime()); undated != nil {
 		a.draft.Undate(undated)

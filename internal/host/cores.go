@@ -9,7 +9,8 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/host/base"
+	"github.com/tessel-freight/tessel/internal/host/kinds"
 )
 
 // A crew grows so that a slow handler holds up no other. But handlers that compute only slow each other down, and all
@@ -32,7 +33,7 @@ const (
 
 // likeness groups the requests that may cost about the same.
 type likeness struct {
-	kind    *hostedKind
+	kind    *kinds.Kind
 	command string
 	size    int
 }
@@ -62,8 +63,7 @@ func (p *corePlace) setComputing(is bool) {
 
 // coreShare is used only while the host has more helpers than cores.
 type coreShare struct {
-	read  env.Cores
-	count int
+	base.Cores
 
 	mu     sync.Mutex
 	places map[coreLane][]*corePlace
@@ -83,14 +83,14 @@ func (a *incarnation) takeCore(r *request) (place *corePlace, ok bool) {
 	h := a.table.host
 	s := &h.cores
 	// A trial that is not used must be saved again.
-	if s.read == nil || int(h.helpers.Load()) < s.count && !r.awaitedCore || a.trial != nil {
+	if s.Read == nil || int(h.helpers.Load()) < s.Count && !r.awaitedCore || a.trial != nil {
 		return nil, true
 	}
 	like, now := a.likenessOf(r), a.uptime()
 	if r.awaitedCore {
 		wait := s.longestWait(like, now)
 		a.shed(wait, func() *tesselv1.Refusal {
-			return refusal.New(refusal.Overloaded, "host %s has more such requests than its cores can run, and this one waited for over %v", h.self.Name, wait.Round(time.Millisecond))
+			return refusal.New(refusal.Overloaded, "host %s has more such requests than its cores can run, and this one waited for over %v", h.Self.Name, wait.Round(time.Millisecond))
 		})
 	}
 	place = &corePlace{lane: coreLane{like, a.wasQuick}, began: now}
@@ -111,27 +111,7 @@ func (a *incarnation) takeCore(r *request) (place *corePlace, ok bool) {
 
 func (h *Host) leaveCore(place *corePlace) {
 	place.setComputing(false)
-	h.cores.leave(place, h.clock.Uptime())
-}
-
-// spare is how many cores one crew may use for quick turns: half of them, or none while any goroutine waits for one.
-func (s *coreShare) spare() int {
-	if s.read == nil {
-		return 0
-	}
-	if count, waiting := s.read(); waiting == 0 {
-		return count / 2
-	}
-	return 0
-}
-
-// crowded reports whether more goroutines wait for cores than there are cores.
-func (s *coreShare) crowded() bool {
-	if s.read == nil {
-		return false
-	}
-	count, waiting := s.read()
-	return waiting > count
+	h.cores.leave(place, h.Clock.Uptime())
 }
 
 func (s *coreShare) longestWait(like likeness, now time.Duration) time.Duration {
@@ -147,9 +127,9 @@ func (s *coreShare) enter(place *corePlace) bool {
 	lane, now := place.lane, place.began
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	running, most := 0, likeHandlersPerCore*s.count
+	running, most := 0, likeHandlersPerCore*s.Count
 	if lane.quick {
-		most = quickHandlersPerCore * s.count
+		most = quickHandlersPerCore * s.Count
 	}
 	for _, other := range s.places[lane] {
 		if age := now - other.began; age >= helpAfter && age < countsFor && other.computing.Load() {
@@ -157,7 +137,7 @@ func (s *coreShare) enter(place *corePlace) bool {
 		}
 	}
 	if running >= most {
-		if _, waiting := s.read(); waiting >= s.count {
+		if _, waiting := s.Read(); waiting >= s.Count {
 			return false
 		}
 	}

@@ -51,7 +51,7 @@ func (t *table) addWorker() {
 		c.parked = false
 		c.wake <- struct{}{}
 	} else {
-		t.host.goroutines.Add(1)
+		t.Goroutines.Add(1)
 		go t.work()
 	}
 }
@@ -119,7 +119,7 @@ func (t *table) lacking() int {
 	case slowTurns:
 		return 0
 	}
-	return min(max(t.host.cores.spare(), 1)-free, 1)
+	return min(max(t.Cores.Spare(), 1)-free, 1)
 }
 
 // work runs the turns that are due, and then parks unless another goroutine has.

@@ -26,13 +26,13 @@ func (a *incarnation) HandlerFailed(f decide.Failure) {
 	h := a.table.host
 	if f.Tampered {
 		if h.failures.lines.Allow() {
-			h.log.Error("a handler changed its state, which only events may, so the subject is loaded again", "subject", a.id, "noticed_in", f.Handler)
+			h.Log.Error("a handler changed its state, which only events may, so the subject is loaded again", "subject", a.id, "noticed_in", f.Handler)
 		}
 		return
 	}
 	h.failures.total.Add(1)
 	if refusal.Is(f.Why, refusal.Stopped) {
-		h.stopped.Note(a.id, f.Why.Reason, a.uptime())
+		h.Stopped.Note(a.id, f.Why.Reason, a.uptime())
 	}
 	if !h.failures.lines.Allow() {
 		h.failures.unlogged.Add(1)
@@ -45,14 +45,14 @@ func (a *incarnation) HandlerFailed(f decide.Failure) {
 	if unlogged := h.failures.unlogged.Swap(0); unlogged > 0 {
 		line = append(line, "earlier_failures_not_logged", unlogged)
 	}
-	h.log.Error("a handler failed, so nothing that it decided is saved", line...)
+	h.Log.Error("a handler failed, so nothing that it decided is saved", line...)
 }
 
 // failingApp is for tesselv1.Stalled. A host has one app at most.
 func (h *Host) failingApp() (count uint64, example string) {
-	for _, k := range h.kinds {
-		if k.trouble != nil && k.trouble() != "" {
-			return 1, h.self.Name + ": " + k.trouble()
+	for _, k := range h.Kinds {
+		if k.Trouble != nil && k.Trouble() != "" {
+			return 1, h.Self.Name + ": " + k.Trouble()
 		}
 	}
 	return 0, ""

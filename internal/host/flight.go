@@ -195,7 +195,7 @@ func (a *incarnation) land() {
 }
 
 func (a *incarnation) accepted(f *flight, result *pb.Result) {
-	a.table.stepsSaved.Add(1)
+	a.table.StepsSaved.Add(1)
 	if a.saved = f.position; a.failures > 0 {
 		a.failures = 0
 	}
@@ -210,7 +210,7 @@ func (a *incarnation) accepted(f *flight, result *pb.Result) {
 	}
 	a.countSettling(&a.kit.turnover, f.changes)
 	a.releasesSaved(f, result)
-	if a.table.host.provisional != nil && slices.ContainsFunc(f.changes, func(c *tesselv1.CommitmentChange) bool { return c.HandlerFailure != "" }) {
+	if a.table.Policy.Provisional && slices.ContainsFunc(f.changes, func(c *tesselv1.CommitmentChange) bool { return c.HandlerFailure != "" }) {
 		a.choresDue = true // So that stepCatchUp sees it.
 	}
 	if f.endsEpoch {
@@ -272,7 +272,7 @@ func (a *incarnation) judge(f *flight, result *pb.Result) {
 			}
 			return
 		}
-		a.table.host.log.Warn("the shard refused a step", "subject", a.id, "position", f.position, "reason", why)
+		a.table.Log.Warn("the shard refused a step", "subject", a.id, "position", f.position, "reason", why)
 	}
 	a.fail(why)
 }
@@ -285,7 +285,7 @@ func mayBeSaved(result *pb.Result) bool {
 // heedFence reports whether a result says that run has lost the subject, and acts on it.
 func (a *incarnation) heedFence(run uint64, result *pb.Result) bool {
 	if result.Verdict == pb.Verdict_RUN_ENDED {
-		a.table.endRun(run)
+		a.table.EndRun(run)
 	} else if result.Verdict != pb.Verdict_FENCED {
 		return false
 	}

@@ -16,7 +16,7 @@ func (h *Host) Grant(subject, commitment string, done func(recorded bool)) bool 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	a := t.subjects.find(subject)
-	if a == nil || t.closed || a.heldBy.Load() != t.run.Load() {
+	if a == nil || t.closed || a.heldBy.Load() != t.Run.Load() {
 		return false
 	}
 	t.schedule(a)

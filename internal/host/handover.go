@@ -38,8 +38,8 @@ func (h *Host) HandOver(ctx context.Context, id, to, reason string) error {
 		case refused = <-done:
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-h.ctx.Done():
-			return h.ctx.Err()
+		case <-h.Ctx.Done():
+			return h.Ctx.Err()
 		}
 	}
 	// A host holds no subject of a kind that it does not run.

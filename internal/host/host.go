@@ -8,29 +8,23 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/host/base"
+	"github.com/tessel-freight/tessel/internal/host/crashguard"
 	"github.com/tessel-freight/tessel/internal/host/executor"
+	"github.com/tessel-freight/tessel/internal/host/kinds"
+	"github.com/tessel-freight/tessel/internal/host/load"
+	"github.com/tessel-freight/tessel/internal/host/standby"
 	"github.com/tessel-freight/tessel/internal/host/warmfile"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
-
-// Cluster is a host's way to the shards.
-type Cluster interface {
-	// Propose takes a batch of encoded commands. It keeps trying until the shard answers, and keeps the order of one
-	// shard's commands. done is called once, with a result for each. It does not block, and is not called after shutdown.
-	Propose(shard uint32, commands [][]byte, done func([]*pb.Result))
-	// Query keeps trying until ctx ends. A refusal in the answer comes back as the error.
-	Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
-}
 
 // Config is what a host is made of.
 type Config struct {
@@ -76,16 +70,6 @@ type Config struct {
 	OnBoard func(subject string) bool
 }
 
-// Memory says when idle subjects leave memory. A zero field takes its default.
-type Memory struct {
-	// Bytes is an estimate that includes the collector's room, and defaults to 512 MiB.
-	Bytes int64
-	// Idle defaults to 10 minutes.
-	Idle time.Duration
-}
-
-const defaultIdle = 10 * time.Minute
-
 // Stats counts a host's work.
 type Stats struct {
 	// Totals since the host started.
@@ -101,131 +85,106 @@ type Stats struct {
 	Releases int64
 }
 
+// These are what a host is given.
+type (
+	// Cluster is a host's way to the shards.
+	Cluster = base.Cluster
+	// Provisional is the Cluster of a tractor.
+	Provisional = base.Tractor
+	// Replicas is a server's own copies of shards, which its standbys follow.
+	Replicas = standby.Replicas
+	// Memory says when idle subjects leave memory.
+	Memory = base.Memory
+)
+
 // Host runs subjects. It is safe for concurrent use.
 type Host struct {
-	self          *tesselv1.Host
-	cluster       Cluster
-	format        func() uint32
+	*base.Env
+	cancel   context.CancelFunc
+	tables   []*table
+	guard    *crashguard.Guard
+	standbys *standby.Set
+	loader   *load.Loader
+	executor *executor.Executor
+
 	hostOfCommand func(kind, command string) string
-	// provisional is nil unless the cluster is one.
-	provisional Provisional
-	clock       env.Clock
-	log         *slog.Logger
-	memory      Memory
-	kinds       map[string]*hostedKind
-	tables      []*table
-	// unreadable has the subjects whose events this code does not know, and stopped those that it fails on.
-	unreadable, stopped refusal.Recent
-	// lacksEvent says that a subject was unreadable for no action's sake.
-	lacksEvent atomic.Bool
-	// unperformed has those that owe an action which this host has no performer for.
-	unperformed refusal.Recent
-	// ashore has those that owe an action which only a tractor may start.
-	ashore refusal.Recent
-
 	// failedTimers is the set of alarms that a tractor leaves to the inbox.
-	failedTimers sync.Map
-
-	mayStart      func(*tesselv1.Commitment) bool
+	failedTimers  sync.Map
 	heardKeyRules func() *pb.KeyRules
-	onBoard       func(subject string) bool
 	inquire       func(ctx context.Context, host, subject, commitment string) bool
-	executor      *executor.Executor
 
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
 	// helpers counts the goroutines that give turns beyond the first of each table.
 	helpers  atomic.Int32
 	cores    coreShare
 	settling settling
 	// kits are lent to the goroutines that give turns.
-	kits sync.Pool
-
-	// sweptAt is the uptime at the last sweep. It dates requests without a system call.
-	sweptAt  atomic.Int64
+	kits     sync.Pool
 	failures failureLog
 	hung     atomic.Pointer[tesselv1.Stalled]
-	// slowErrands has each errand that has lasted too long, and whether it was given up. hungErrands counts those that were.
-	slowErrands sync.Map
-	hungErrands atomic.Int32
-	// slowLoads counts those that have left their places to others.
-	slowLoads atomic.Int32
-	// costlyTurns has a token for each costly rebuild under way. It is nil if the cores are not known.
-	costlyTurns chan struct{}
-	// trialRoom is shared by the trials that follow a death.
-	trialRoom   *semaphore.Weighted
-	startedAt   time.Duration
-	build       string
-	markTrial   func(boot, trial uint64) (unmark func() error, _ error)
-	markSuspect func(digest uint32) (unmark func())
-	diedIn      func(digest uint32) bool
-
-	readers *stateReaders
-	// auditor is nil unless a kind has a lineage.
-	auditor *auditor
-
-	// follower is nil without Replicas.
-	follower     *follower
-	standbyBytes atomic.Int64
-	warmLoads    atomic.Uint64
-	// stashedAt is the Unix time at which states were last written down, or 0 if none are.
-	stashedAt atomic.Int64
-	// shedTurn picks the shard that sheds the next standby.
-	shedTurn atomic.Uint64
 
 	lastCommitment atomic.Uint64
 	// queued is the weight of the requests that are not yet answered.
-	queued atomic.Int64
-
-	fencedWrites, loads, snapshots atomic.Uint64
-	// snapshotting is the bytes of the snapshots that are on their way.
-	snapshotting atomic.Int64
-	awake, bytes atomic.Int64
+	queued       atomic.Int64
+	fencedWrites atomic.Uint64
+	awake        atomic.Int64
 }
 
 // New starts a host.
 func New(config Config) *Host {
-	h := &Host{
-		self: config.Self, cluster: config.Cluster, format: config.Format, hostOfCommand: config.HostOfCommand, clock: config.Clock,
-		log:   cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
-		kinds: map[string]*hostedKind{},
-		memory: Memory{
-			Bytes: cmp.Or(config.Memory.Bytes, 512<<20),
-			Idle:  cmp.Or(config.Memory.Idle, defaultIdle),
-		},
-	}
+	h := &Host{Env: newEnv(config), hostOfCommand: config.HostOfCommand, heardKeyRules: config.KeyRules, inquire: config.Inquire}
+	h.Ctx, h.cancel = context.WithCancel(context.Background())
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
-	h.trialRoom, h.startedAt, h.build, h.markTrial = semaphore.NewWeighted(mostTrials), h.clock.Uptime(), config.Build, config.MarkTrial
-	h.mayStart, h.onBoard = config.MayStart, config.OnBoard
-	h.markSuspect, h.diedIn = config.MarkSuspect, config.DiedIn
-	h.inquire, h.readers = config.Inquire, newStateReaders()
-	if config.Cores != nil {
-		h.cores.read, h.cores.places = config.Cores, map[coreLane][]*corePlace{}
-		h.cores.count, _ = config.Cores()
-		h.costlyTurns = make(chan struct{}, max(h.cores.count/2, 1))
-	}
-	h.heardKeyRules = config.KeyRules
-	h.provisional, _ = config.Cluster.(Provisional)
-	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.executor = executor.New(executor.Config{Clock: h.clock, Log: h.log, Go: h.goroutines.Go, OnBoard: h.provisional != nil, Unguarded: config.WithoutBreakers})
+	h.cores.Cores, h.cores.places = h.Cores, map[coreLane][]*corePlace{}
+	h.executor = executor.New(executor.Config{Clock: h.Clock, Log: h.Log, Go: h.Goroutines.Go, OnBoard: h.Policy.Starter != nil, Unguarded: config.WithoutBreakers})
 	for _, hosted := range config.Kinds {
-		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted, h.executor, config.MayCall)
-		h.kinds[hosted.Kind.Name()].lineage = newLineage(hosted, h.provisional != nil)
-		h.kinds[hosted.Kind.Name()].warnOfUnknownSystems(h.log)
+		h.Kinds[hosted.Kind.Name()] = kinds.New(hosted, h.executor, config.MayCall, h.Policy.Provisional)
 	}
+	h.guard = crashguard.New(h.Env, crashguard.Disk{MarkProbe: config.MarkTrial, MarkSuspect: config.MarkSuspect, DiedIn: config.DiedIn, Following: config.Replicas})
+	h.standbys, h.loader = standby.New(h.Env, h.guard), load.New(h.Env)
 	for shard := range config.Shards {
 		h.tables = append(h.tables, newTable(h, uint32(shard), config.Shards))
 	}
-	h.sweptAt.Store(int64(h.clock.Uptime()))
-	h.startAuditor()
+	h.loader.StartAudits()
 	if config.Replicas != nil {
-		h.startFollowing(config.Replicas, config.WarmFiles)
+		h.standbys.Start(config.Replicas, config.WarmFiles)
 	}
-	h.goroutines.Go(h.sweep)
-	h.goroutines.Go(h.weighChanged)
-	h.goroutines.Go(h.watchHandlers)
+	h.Goroutines.Go(h.sweep)
+	h.Goroutines.Go(h.weighChanged)
+	h.Goroutines.Go(h.watchHandlers)
 	return h
+}
+
+func newEnv(config Config) *base.Env {
+	e := &base.Env{
+		Self: config.Self, Cluster: config.Cluster, Clock: config.Clock, Log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		Policy: policyOf(config), Kinds: map[string]*kinds.Kind{}, Cores: base.NewCores(config.Cores), Build: config.Build, Format: config.Format,
+		Memory: Memory{Bytes: cmp.Or(config.Memory.Bytes, 512<<20), Idle: cmp.Or(config.Memory.Idle, defaultIdle)},
+	}
+	if e.Format == nil {
+		e.Format = func() uint32 { return version.Current }
+	}
+	e.SweptAt.Store(int64(e.Clock.Uptime()))
+	return e
+}
+
+const defaultIdle = 10 * time.Minute
+
+func policyOf(config Config) base.Policy {
+	policy := base.ServerPolicy()
+	if tractor, is := config.Cluster.(Provisional); is {
+		policy = base.TractorPolicy(tractor)
+	} else if config.OnBoard != nil {
+		policy.OnBoard = config.OnBoard
+	}
+	if config.MayStart != nil {
+		policy.MayStart = config.MayStart
+	}
+	return policy
+}
+
+// ReadState builds a copy of a subject's state from what its cluster has accepted. Any host that has the kind can answer.
+func (h *Host) ReadState(ctx context.Context, req *tesselv1.GetStateRequest) (*tesselv1.SubjectState, error) {
+	return h.loader.ReadState(ctx, req)
 }
 
 // Handle runs a request. The shard's leader chose this host, so it begins an
@@ -244,19 +203,11 @@ func (h *Host) Offer(shard uint32, requests []*tesselv1.SendRequest, replyTo rep
 // Handle, it begins an epoch if the subject is vacant, and never blocks.
 func (h *Host) Wake(subject string) { h.table(subject).wake(subject) }
 
-// Format is the newest that the host may write. It can rise at any moment.
-func (h *Host) Format() uint32 {
-	if h.format == nil {
-		return version.Current
-	}
-	return h.format()
-}
-
 // Runs returns the current run, by shard.
 func (h *Host) Runs() []uint64 {
 	runs := make([]uint64, len(h.tables))
 	for shard, t := range h.tables {
-		runs[shard] = t.run.Load()
+		runs[shard] = t.Run.Load()
 	}
 	return runs
 }
@@ -264,14 +215,12 @@ func (h *Host) Runs() []uint64 {
 // Stats returns the counters.
 func (h *Host) Stats() Stats {
 	stats := Stats{
-		StepsSaved: h.stepsSaved(), FencedWrites: h.fencedWrites.Load(), Loads: h.loads.Load(), Snapshots: h.snapshots.Load(), HandlerFailures: h.failures.total.Load(),
-		Awake: h.awake.Load(), Bytes: h.bytes.Load(), WarmLoads: h.warmLoads.Load(),
+		FencedWrites: h.fencedWrites.Load(), Loads: h.loader.Loads.Load(), Snapshots: h.loader.Snapshots.Load(), HandlerFailures: h.failures.total.Load(),
+		Awake: h.awake.Load(), Bytes: h.AwakeBytes.Load(), WarmLoads: h.loader.WarmLoads.Load(), Standbys: h.standbys.Len(),
 	}
 	for _, t := range h.tables {
+		stats.StepsSaved += t.StepsSaved.Load()
 		stats.Actions, stats.Releases = stats.Actions+t.ending.actions.Load(), stats.Releases+t.ending.releases.Load()
-	}
-	for _, k := range h.kinds {
-		stats.Standbys += k.standing.count.Load()
 	}
 	return stats
 }
@@ -286,13 +235,13 @@ func (h *Host) Close() {
 	h.executor.Close()
 	stopped := make(chan struct{})
 	go func() {
-		h.goroutines.Wait()
+		h.Goroutines.Wait()
 		close(stopped)
 	}()
 	select {
 	case <-stopped:
 	case <-time.After(closeWait):
-		h.log.Warn("closing without waiting for a handler or an action that does not return")
+		h.Log.Warn("closing without waiting for a handler or an action that does not return")
 	}
 }
 

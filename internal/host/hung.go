@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/host/base"
+	"github.com/tessel-freight/tessel/internal/host/crashguard"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -50,27 +50,21 @@ func newMember() *member {
 	return &member{goroutine: header}
 }
 
-func (k *hostedKind) isAway() bool { return k != nil && k.away != nil && k.away() }
-
 func (h *Host) watchHandlers() {
-	for syncx.Sleep(h.ctx, watchEvery) {
-		h.settling.age(h.lastCommitment.Load(), h.cores.read.Full())
+	for syncx.Sleep(h.Ctx, crashguard.WatchEvery) {
+		h.settling.age(h.lastCommitment.Load(), h.Cores.Read.Full())
 		stalled := new(tesselv1.Stalled)
 		var named []*member
 		for _, t := range h.tables {
 			named = append(named, t.watchMembers(stalled)...)
 		}
-		for key := range h.slowErrands.Range {
-			e := key.(errand)
-			stalled.HungHandlers++
-			stalled.HungHandlerExample = fmt.Sprintf("%s, as its state is %s on %s", e.subject, e.what, h.self.Name)
-		}
-		stalled.NoPerformer, stalled.NoPerformerExample = h.unperformed.Summary(h.clock.Uptime())
-		stalled.Ashore, stalled.AshoreExample = h.ashore.Summary(h.clock.Uptime())
-		stalled.NotRunning, stalled.NotRunningExample = h.stopped.Summary(h.clock.Uptime())
-		stalled.ColdKinds, stalled.ColdKindExample = h.coldKinds()
+		h.guard.Stalled(stalled)
+		stalled.NoPerformer, stalled.NoPerformerExample = h.Unperformed.Summary(h.Clock.Uptime())
+		stalled.Ashore, stalled.AshoreExample = h.Ashore.Summary(h.Clock.Uptime())
+		stalled.NotRunning, stalled.NotRunningExample = h.Stopped.Summary(h.Clock.Uptime())
+		stalled.ColdKinds, stalled.ColdKindExample = h.standbys.ColdKinds()
 		stalled.FailingApps, stalled.FailingAppExample = h.failingApp()
-		stalled.ChangedKind = h.changedKind()
+		stalled.ChangedKind = h.loader.ChangedKind()
 		h.hung.Store(stalled)
 		h.logHung(named)
 	}
@@ -87,29 +81,29 @@ func (t *table) watchMembers(stalled *tesselv1.Stalled) (named []*member) {
 	defer t.mu.Unlock()
 	for _, m := range t.crew.members {
 		if a := m.serving; a != nil {
-			m.seenFor += watchEvery
-			if call := m.calls.Running(); m.turns != m.seenTurn || call != m.seenCall || a.kind.isAway() {
+			m.seenFor += crashguard.WatchEvery
+			if call := m.calls.Running(); m.turns != m.seenTurn || call != m.seenCall || a.kind.IsAway() {
 				m.seenTurn, m.seenCall, m.seenFor, m.hung = m.turns, call, 0, ""
 			}
-			patience := a.kind.patience(a)
-			if m.seenFor >= min(hungAfter, patience) && m.hung == "" {
+			patience := crashguard.Patience(a.kind, a.scheduled && a.mail.hurried)
+			if m.seenFor >= min(crashguard.HungAfter, patience) && m.hung == "" {
 				m.hung = a.id
 				named = append(named, &member{goroutine: m.goroutine, hung: m.hung})
 			}
 			if m.seenFor >= patience {
 				t.giveUp(m, patience)
-			} else if m.seenFor >= watchEvery && a.mail.woken && !m.seeksMove {
+			} else if m.seenFor >= crashguard.WatchEvery && a.mail.woken && !m.seeksMove {
 				m.seeksMove = true
 				if m.soughtIn != m.turns {
 					m.soughtTo = 0
 				}
 				turn, after := m.turns, m.soughtTo
-				t.reads.submit(jobFunc(func() { t.seekMove(m, a.id, turn, after) }))
+				t.reads.Submit(base.JobFunc(func() { t.seekMove(m, a.id, turn, after) }))
 			}
 		}
 		if m.hung != "" && (m.serving != nil || m.givenUp) {
 			stalled.HungHandlers++
-			stalled.HungHandlerExample = fmt.Sprintf("%s, on %s", m.hung, t.host.self.Name)
+			stalled.HungHandlerExample = fmt.Sprintf("%s, on %s", m.hung, t.Self.Name)
 		}
 	}
 	return named
@@ -126,7 +120,7 @@ func (h *Host) logHung(members []*member) {
 		if i := slices.IndexFunc(stacks, func(s []byte) bool { return bytes.HasPrefix(s, m.goroutine) }); i >= 0 {
 			stack = stacks[i]
 		}
-		h.log.Error("a handler does not return", "subject", m.hung, "stack", string(stack))
+		h.Log.Error("a handler does not return", "subject", m.hung, "stack", string(stack))
 	}
 }
 
@@ -143,9 +137,9 @@ func (t *table) giveUp(m *member, after time.Duration) {
 	m.serving, m.atWork, m.givenUp, m.returned = nil, false, true, make(chan struct{})
 	// This goroutine takes the member's place, so that a stop does not wait for the handler.
 	go func() {
-		defer t.host.goroutines.Done()
-		t.linger(a.id, a.inputSuspect(&a.kit.input), m.returned)
-		if after < giveUpAfter {
+		defer t.Goroutines.Done()
+		t.guard.Linger(a.id, crashguard.InputSuspect(a.id, &a.kit.input), m.returned)
+		if after < crashguard.GiveUpAfter {
 			t.finishTurn(a, errCutShort, true)
 		} else {
 			t.finishTurn(a, refusal.New(refusal.HandlerHung, "the handler did not return within %v", after), false)
@@ -166,7 +160,7 @@ func (t *table) depart(m *member) {
 		close(m.returned)
 		return
 	}
-	defer t.host.goroutines.Done()
+	defer t.Goroutines.Done()
 	if a != nil {
 		t.finishTurn(a, refusal.New(refusal.HandlerFailed, "the handler ended its goroutine"), false)
 	}
@@ -214,8 +208,8 @@ func (a *incarnation) noTime() *tesselv1.Refusal {
 // An item that is parked for that is tried again as the move ends, wherever that leads.
 func (t *table) seekMove(m *member, id string, turn, after uint64) {
 	found := false
-	_, _ = t.scanInbox(id, after, func(item *tesselv1.InboxItem) { found, after = found || item.GetMove() != nil, item.Sequence })
-	if p := t.host.provisional; found || p != nil && p.MoveWaits() {
+	_, _ = t.loads.ScanInbox(id, after, func(item *tesselv1.InboxItem) { found, after = found || item.GetMove() != nil, item.Sequence })
+	if found || t.Policy.MoveWaits() {
 		t.hurry(id)
 	}
 	t.mu.Lock()
@@ -244,20 +238,10 @@ func (t *table) hurryAll() {
 	}
 }
 
-// patience is how long one call of the kind's code may last. The caller holds the lock. a may be nil.
-// Code in another process has a watch of its own, which can tell a hang from a wait behind other subjects.
-func (k *hostedKind) patience(a *incarnation) time.Duration {
-	if a != nil && a.scheduled && a.mail.hurried {
-		return hurriedGiveUpAfter
-	} else if k != nil && k.apart {
-		return math.MaxInt64
-	}
-	return giveUpAfter
-}
-
-func (t *table) patienceWith(id string) time.Duration {
+// Hurried implements base.Runner.
+func (t *table) Hurried(id string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	parsed, _ := subject.Parse(id)
-	return t.host.kinds[parsed.Kind].patience(t.subjects.find(id))
+	a := t.subjects.find(id)
+	return a != nil && a.scheduled && a.mail.hurried
 }

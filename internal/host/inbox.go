@@ -8,6 +8,9 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host/base"
+	"github.com/tessel-freight/tessel/internal/host/crashguard"
+	"github.com/tessel-freight/tessel/internal/host/load"
 	"github.com/tessel-freight/tessel/internal/platform/fifo"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -39,7 +42,7 @@ type inbox struct {
 func (a *incarnation) stock(page *pb.Inbox, readAt time.Duration, wakes uint32) {
 	a.parked = nil
 	if len(page.GetItems()) > 0 {
-		a.readAt, a.readAtUptime = cmp.Or(page.ReadAtUnixMs, a.table.host.clock.Now().Add(readAt-a.uptime()).UnixMilli()), readAt
+		a.readAt, a.readAtUptime = cmp.Or(page.ReadAtUnixMs, a.table.Clock.Now().Add(readAt-a.uptime()).UnixMilli()), readAt
 	}
 	for _, item := range page.GetItems() {
 		a.items.Push(item)
@@ -66,16 +69,12 @@ func (a *incarnation) readInbox(slow bool) {
 	case a.saved >= a.parkedAt && (a.moreItems || a.wakesRead != a.wakes):
 		a.reading = true
 		wakes := a.wakes
-		a.read(inboxQuery(a.id, a.inboxRead), func(answer *pb.Answer, readAt time.Duration) {
+		a.read(load.InboxQuery(a.id, a.inboxRead), func(answer *pb.Answer, readAt time.Duration) {
 			if a.endReading(answer.GetInbox()) {
 				a.stock(answer.GetInbox(), readAt, wakes)
 			}
 		})
 	}
-}
-
-func inboxQuery(subject string, after uint64) *pb.Query {
-	return &pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: &pb.ReadInbox{Subject: subject, After: after}}}
 }
 
 // endReading reports whether the subject's epoch had not ended when a page was read.
@@ -91,8 +90,8 @@ func (a *incarnation) endReading(page *pb.Inbox) bool {
 // read runs a query for the present view, and gives its answer to a later turn.
 func (a *incarnation) read(q *pb.Query, then func(_ *pb.Answer, readAt time.Duration)) {
 	era := a.era
-	a.table.reads.submit(jobFunc(func() {
-		answer, readAt, err := a.timedQuery(q)
+	a.table.reads.Submit(base.JobFunc(func() {
+		answer, readAt, err := a.table.loads.TimedQuery(a.id, q)
 		a.tell(func() {
 			switch {
 			case a.era != era:
@@ -103,16 +102,6 @@ func (a *incarnation) read(q *pb.Query, then func(_ *pb.Answer, readAt time.Dura
 			}
 		})
 	}))
-}
-
-// timedQuery also says when the shard read the page of the inbox that the answer may have.
-func (a *incarnation) timedQuery(q *pb.Query) (_ *pb.Answer, readAt time.Duration, _ error) {
-	asked := a.uptime()
-	answer, err := a.table.query(q)
-	if err == nil {
-		readAt, err = WhenRead(a.id, cmp.Or(answer.GetInbox(), answer.GetImage().GetInbox()), asked, a.table.host.clock, a.table.query)
-	}
-	return answer, readAt, err
 }
 
 func (a *incarnation) stepInbox() bool {
@@ -188,7 +177,7 @@ func (a *incarnation) stepFinding() bool {
 	}
 	found := a.findings[i]
 	c, known := a.commitment(found.commitment)
-	if !known || !a.mayDecide(pb.TrialInput_CHECK_INPUT, commitmentSuspect(found.commitment)) {
+	if !known || !a.mayDecide(pb.TrialInput_CHECK_INPUT, crashguard.CommitmentSuspect(found.commitment)) {
 		return false
 	}
 	a.findings = slices.Delete(a.findings, i, i+1)

@@ -7,13 +7,14 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/host/kinds"
 )
 
 // incarnation is one subject in memory. It acts in turns, one at a time, which its
 // table's crew gives it. A turn never waits: what it starts comes back as mail.
 type incarnation struct {
 	table *table
-	kind  *hostedKind
+	kind  *kinds.Kind
 	id    string
 	// heldBy is the run that holds it, as far as the host knows, or 0.
 	heldBy atomic.Uint64
@@ -47,14 +48,14 @@ type incarnation struct {
 	quietUntil time.Duration
 	// Until suspectUntil, a retry runs on trial.
 	suspectUntil time.Duration
-	tail         tail
+	tail         decide.Tail
 	bytes        int64
 	*work
 }
 
 func (a *incarnation) takeTurn(m mail, kit *kit) ending {
 	a.kit, a.draft = kit, &kit.draft
-	if a.run != 0 && a.run != a.table.run.Load() {
+	if a.run != 0 && a.run != a.table.Run.Load() {
 		a.standBy()
 		a.fence()
 		a.loseIfFenced()
@@ -96,7 +97,7 @@ func (a *incarnation) receive(m mail) {
 
 // advance does what can be done now, and reports whether there is more.
 func (a *incarnation) advance() bool {
-	if a.view != nil && a.leaving == nil && a.view.Whole() && a.table.host.passesOver(a.kind, a.view.Provenance) {
+	if a.view != nil && a.leaving == nil && a.view.Whole() && a.table.PassesOver(a.kind, a.view.Provenance) {
 		a.discard()
 	}
 	switch {
@@ -181,11 +182,11 @@ func (a *incarnation) loseIfFenced() {
 func (a *incarnation) lose() {
 	a.fence()
 	a.invitedIfPinned = 0
-	if a.wakesRead != a.wakes && a.table.host.provisional == nil {
+	if a.wakesRead != a.wakes && !a.table.Policy.Provisional {
 		a.invitedIfPinned = a.invited
 	}
 	a.run, a.epoch, a.invited, a.fenced = 0, 0, 0, false
-	if a.table.host.provisional != nil {
+	if a.table.Policy.Provisional {
 		a.saved = 0 // What was accepted may since have been rejected.
 	}
 	a.loader, a.woken, a.wakesRead = loader{}, a.invitedIfPinned != 0, a.wakes
@@ -222,7 +223,7 @@ func (a *incarnation) moving() *tesselv1.Refusal {
 	return refusal.New(refusal.Moving, "host %s does not hold %s", a.Self().Name, a.id)
 }
 
-func (a *incarnation) uptime() time.Duration { return a.table.host.clock.Uptime() }
+func (a *incarnation) uptime() time.Duration { return a.table.Clock.Uptime() }
 
 // before reports whether a time, which may be unset, is still to come.
 func (a *incarnation) before(t time.Duration) bool { return t != 0 && a.uptime() < t }

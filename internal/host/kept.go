@@ -11,6 +11,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/host/base"
+	"github.com/tessel-freight/tessel/internal/host/kinds"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -48,7 +50,7 @@ func (a *incarnation) keepRelease(at *attempt, result kind.Result) bool {
 // startOnBoard makes one try, in a goroutine of its own.
 func (at *attempt) startOnBoard() {
 	pause := at.pause
-	at.table.host.goroutines.Go(func() { at.performOnBoard(pause) })
+	at.table.Goroutines.Go(func() { at.performOnBoard(pause) })
 }
 
 func (at *attempt) performOnBoard(pause time.Duration) {
@@ -58,12 +60,12 @@ func (at *attempt) performOnBoard(pause time.Duration) {
 		at.forgo(denied)
 		return
 	}
-	await(at.wanted, resume)
+	base.Await(at.wanted, resume)
 	at.awaitEarlierWait()
 	at.call.AwaitTarget(at.wanted)
-	trial := at.takeTrial(at.wanted)
+	trial := at.takeProbe(at.wanted)
 	if holds, denied := at.awaitLeave(at.wanted); !holds {
-		trial.end(false)
+		trial.End(false)
 		at.forgo(denied)
 		return
 	}
@@ -79,7 +81,7 @@ func (at *attempt) awaitLeave(ctx context.Context) (holds bool, denied *pb.Resul
 		if at.uptime() >= began+moment && at.call.AwaitTarget(ctx) {
 			began = at.uptime()
 		} else if full := at.call.Enter(); full != nil {
-			await(ctx, full)
+			base.Await(ctx, full)
 		} else {
 			return true, nil
 		}
@@ -95,8 +97,8 @@ func waitName(action, destination string) string {
 }
 
 // earlierWait is the latest that was kept under any of the action's names.
-func (action *action) earlierWait(p Provisional, destination string) (until time.Time, found bool) {
-	for _, name := range action.names {
+func earlierWait(action *kinds.Action, p base.Uplink, destination string) (until time.Time, found bool) {
+	for _, name := range action.Names {
 		if end, kept := p.EarlierWait(waitName(name, destination)); kept && end.After(until) {
 			until, found = end, true
 		}
@@ -106,24 +108,24 @@ func (action *action) earlierWait(p Provisional, destination string) (until time
 
 // keepWait makes a target's wait outlast a power cut, for all that is owed to it.
 func (at *attempt) keepWait(wait time.Duration) {
-	if p := at.table.host.provisional; p != nil && wait > briefWait {
-		p.KeepWait(waitName(at.action.names[0], at.commitment.Promise.Destination), p.SiteTime().Add(wait))
+	if p := &at.table.Policy; p.Starter != nil && wait > briefWait {
+		p.Starter.KeepWait(waitName(at.action.Names[0], at.commitment.Promise.Destination), p.SiteTime().Add(wait))
 	}
 }
 
 // awaitEarlierWait sits out what is left of a wait from before the tractor started. The site's time is known once an action may start.
 func (at *attempt) awaitEarlierWait() {
-	p := at.table.host.provisional
-	if until, found := at.action.earlierWait(p, at.commitment.Promise.Destination); found {
+	p := &at.table.Policy
+	if until, found := earlierWait(at.action, p, at.commitment.Promise.Destination); found {
 		syncx.Sleep(at.wanted, leftOfWait(until, p.SiteTime()))
 	}
 }
 
 // EarlierWait implements decide.Host. The doubt that a power cut leaves takes the wait along to the subject's next host.
 func (a *incarnation) EarlierWait(promise *tesselv1.Promise) *timestamppb.Timestamp {
-	if p := a.table.host.provisional; p != nil {
-		action := cmp.Or(a.kind.actions[promise.Action], &action{names: []string{promise.Action}})
-		if until, found := action.earlierWait(p, promise.Destination); found && until.After(p.SiteTime()) {
+	if p := &a.table.Policy; p.Starter != nil {
+		action := cmp.Or(a.kind.Actions[promise.Action], &kinds.Action{Names: []string{promise.Action}})
+		if until, found := earlierWait(action, p, promise.Destination); found && until.After(p.SiteTime()) {
 			return timestamppb.New(until)
 		}
 	}

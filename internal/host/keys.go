@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host/kinds"
 )
 
 // Each site keeps its own chosen keys, so two could each run one. On a cluster of several sites an action must therefore say whose its keys are.
@@ -26,7 +27,7 @@ func siteOf(subject string) string {
 
 // AdmitKey implements decide.Host.
 func (a *incarnation) AdmitKey(open kind.Open) *tesselv1.Refusal {
-	action, why := a.kind.actions[open.Promise.Action], ""
+	action, why := a.kind.Actions[open.Promise.Action], ""
 	switch several := a.table.host.keyRules().GetSeveralSites(); {
 	case action == nil:
 	case open.Promise.Key != "":
@@ -45,8 +46,8 @@ func (a *incarnation) AdmitKey(open kind.Open) *tesselv1.Refusal {
 }
 
 // whyNoKey goes by this host's own declaration.
-func (a *incarnation) whyNoKey(action *action, severalSites bool) string {
-	switch home := action.system.KeyHome; {
+func (a *incarnation) whyNoKey(action *kinds.Action, severalSites bool) string {
+	switch home := action.System.KeyHome; {
 	case home == "" && severalSites:
 		return fmt.Sprintf("the cluster has several sites, so say whose its chosen keys are: set key_home, KeyHome or keyHome to %q or to one site", kind.EachSite)
 	case home != "" && home != kind.EachSite && home != siteOf(a.id):
@@ -57,14 +58,14 @@ func (a *incarnation) whyNoKey(action *action, severalSites bool) string {
 }
 
 // keyIsBarred holds back what was decided by code that knew no better, or while declarations disagree. It lists the subject, and arranges to look again.
-func (a *incarnation) keyIsBarred(c *tesselv1.Commitment, action *action) bool {
+func (a *incarnation) keyIsBarred(c *tesselv1.Commitment, action *kinds.Action) bool {
 	if c.Promise.Key == "" {
 		return false
 	}
 	rules := a.table.host.keyRules()
 	why := a.whyNoKey(action, rules.GetSeveralSites())
 	if homes := rules.GetForeignHomes(); why == "" && len(homes) > 0 {
-		for _, name := range action.system.KeyNames(a.kind.Name(), action.names[0]) {
+		for _, name := range action.System.KeyNames(a.kind.Name(), action.Names[0]) {
 			if home := homes[name]; home != "" {
 				why = fmt.Sprintf("another host says that the chosen keys of %s belong to site %s; give all hosts of all sites the same key home", name, home)
 			}

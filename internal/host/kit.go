@@ -61,7 +61,7 @@ func (k *kit) deliver() {
 func (k *kit) stepTime() time.Time {
 	now := k.now
 	if k.now = (time.Time{}); now.IsZero() {
-		return k.host.clock.Now()
+		return k.host.Clock.Now()
 	}
 	return now
 }

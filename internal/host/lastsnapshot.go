@@ -26,23 +26,23 @@ type sleeper struct {
 
 // fallAsleep takes the view of a subject that is about to be evicted.
 func (a *incarnation) fallAsleep(sleepers chan<- sleeper) {
-	if a.table.host.provisional != nil || a.view == nil || !a.view.Whole() || a.kind.lineage.unchecked(a.view.Provenance) ||
-		a.tail.entries == 0 || a.tail.stateBytes > min(a.tail.bytes, sleeperBytes) {
+	if a.table.Policy.Provisional || a.view == nil || !a.view.Whole() || a.kind.Lineage.Unchecked(a.view.Provenance) ||
+		a.tail.Entries == 0 || a.tail.StateBytes > min(a.tail.Bytes, sleeperBytes) {
 		return
 	}
 	select {
-	case sleepers <- sleeper{a.table, a.id, a.view, a.tail.bytes}:
+	case sleepers <- sleeper{a.table, a.id, a.view, a.tail.Bytes}:
 	default:
 	}
 }
 
 func (h *Host) snapshotSleepers(sleepers <-chan sleeper) {
-	for syncx.Sleep(h.ctx, sleeperEvery) {
+	for syncx.Sleep(h.Ctx, sleeperEvery) {
 		select {
-		case <-h.ctx.Done():
+		case <-h.Ctx.Done():
 		case r := <-sleepers:
-			if snapshot, err := r.table.encodeState(r.id, r.view); err == nil && len(snapshot.Data) <= r.tailBytes {
-				r.table.saveSnapshot(r.id, snapshot)
+			if snapshot, err := r.table.guard.Encode(r.id, r.view); err == nil && len(snapshot.Data) <= r.tailBytes {
+				r.table.loads.SaveSnapshot(r.id, snapshot)
 			}
 		}
 	}

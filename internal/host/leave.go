@@ -53,13 +53,7 @@ func (h *Host) Leave(shard uint32) {
 	t := h.tables[shard]
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.left = true
-}
-
-func (t *table) hasLeft() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.left
+	t.Left.Store(true)
 }
 
 // Yield hands all of a shard's subjects over with one command, and returns the run that held them. Actions under
@@ -69,13 +63,13 @@ func (h *Host) Yield(ctx context.Context, shard uint32) (run uint64, err error) 
 	t.yielding.Add(1)
 	defer t.yielding.Add(-1)
 	// Each subject sees in its next turn that its run is over, and sends its callers on.
-	run = t.run.Swap(rand.Uint64() | 1)
+	run = t.Run.Swap(rand.Uint64() | 1)
 	// That turn also reports the outcomes that wait for their steps, so no handler may put it off for long.
 	t.hurryAll()
-	for until := h.clock.Uptime() + turnsWait; t.takingTurns() && h.clock.Uptime() < until && ctx.Err() == nil; {
+	for until := h.Clock.Uptime() + turnsWait; t.takingTurns() && h.Clock.Uptime() < until && ctx.Err() == nil; {
 		syncx.Sleep(ctx, time.Millisecond)
 	}
-	t.withdrawTrials()
+	t.guard.WithdrawAll()
 	defer t.forgetFailures()
 	// Commands keep their order, so the steps in flight are saved first.
 	return run, h.Fence(ctx, shard, &pb.Fence{Run: run, Yield: true})
@@ -83,9 +77,7 @@ func (h *Host) Yield(ctx context.Context, shard uint32) (run uint64, err error) 
 
 // Fence submits a fence behind the reports that the host has sent, and waits for the shard's answer.
 func (h *Host) Fence(ctx context.Context, shard uint32, fence *pb.Fence) error {
-	results := make(chan *pb.Result, 1)
-	h.tables[shard].submit(&pb.Command{Command: &pb.Command_Fence{Fence: fence}}, func(r *pb.Result) { results <- r })
-	switch result := await(ctx, results); {
+	switch result := h.tables[shard].Command(ctx, &pb.Command{Command: &pb.Command_Fence{Fence: fence}}); {
 	case result == nil:
 		return ctx.Err()
 	case result.Refusal != nil:
@@ -115,4 +107,13 @@ func (t *table) visitIfAwake(id string, note func(*incarnation)) bool {
 }
 
 // HasSubjects reports whether the host has ever saved a step in a shard.
-func (h *Host) HasSubjects(shard uint32) bool { return h.tables[shard].stepsSaved.Load() > 0 }
+func (h *Host) HasSubjects(shard uint32) bool { return h.tables[shard].StepsSaved.Load() > 0 }
+
+// Enrolment is for a new leader to log with its fences. It returns nil if the host's run is among the live ones.
+// done takes the command's result, or nil if that is unknown.
+func (h *Host) Enrolment(shard uint32, live []*pb.Run) (_ *pb.Command, done func(*pb.Result)) {
+	return h.tables[shard].loads.Enrolment(live)
+}
+
+// RunEnded says that a shard has ended a run, which may be this host's.
+func (h *Host) RunEnded(shard uint32, run uint64) { h.tables[shard].EndRun(run) }

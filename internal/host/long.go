@@ -12,10 +12,10 @@ import (
 
 // ReportWithin implements decide.Host.
 func (a *incarnation) ReportWithin(c *tesselv1.Commitment) time.Duration {
-	if !a.kind.hasLongActions {
+	if !a.kind.HasLongActions {
 		return 0
 	}
-	return a.kind.actions[c.Promise.Action].reportWithin
+	return a.kind.Actions[c.Promise.Action].ReportWithin
 }
 
 // accepts reports whether a call or a check has found the outside system at work. That needs a release whose token it was given.

@@ -43,22 +43,22 @@ func (h *Host) forgottenOf(c *tesselv1.Commitment) string {
 		return ""
 	}
 	id, _ := subject.Parse(c.Subject)
-	if k := h.kinds[id.Kind]; k != nil && k.actions[c.Promise.Action] != nil {
-		return h.forgotten(c, &k.actions[c.Promise.Action].system)
+	if k := h.Kinds[id.Kind]; k != nil && k.Actions[c.Promise.Action] != nil {
+		return h.forgotten(c, &k.Actions[c.Promise.Action].System)
 	}
 	return h.forgotten(c, new(kind.System))
 }
 
 // claimants asks every shard, since any subject may have chosen a key.
 func (h *Host) claimants(ctx context.Context, key string) (all []*tesselv1.Commitment, _ error) {
-	if h.provisional != nil {
+	if h.Policy.Provisional {
 		return nil, errors.New("a tractor reads only its own subject")
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	for shard := range uint32(len(h.tables)) {
 		for token, more := "", true; more; more = token != "" {
-			answer, err := h.cluster.Query(ctx, shard, &pb.Query{Query: &pb.Query_Commitments{Commitments: &tesselv1.ListCommitmentsRequest{Key: key, PageToken: token}}})
+			answer, err := h.Cluster.Query(ctx, shard, &pb.Query{Query: &pb.Query_Commitments{Commitments: &tesselv1.ListCommitmentsRequest{Key: key, PageToken: token}}})
 			if err != nil {
 				return nil, err
 			}

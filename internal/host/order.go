@@ -39,10 +39,7 @@ func (r *rota) putLast(sort inputSort) {
 
 // takeSteps fills a turn, and reports whether there is more to do.
 func (a *incarnation) takeSteps() bool {
-	length := longTurn
-	if a.table.host.provisional != nil {
-		length = turnOnBoard
-	}
+	length := a.table.Policy.Turn
 	var spent [inputSorts]time.Duration
 	a.kit.slowFor = 0
 	for range stepsPerTurn {
@@ -63,7 +60,7 @@ func (a *incarnation) takeSteps() bool {
 			return true
 		}
 		spent[sort] += max(a.kit.slowFor-before, length/stepsPerTurn)
-		if a.view == nil || a.run != a.table.run.Load() || a.cutShort.Load() || a.kit.slowFor >= length {
+		if a.view == nil || a.run != a.table.Run.Load() || a.cutShort.Load() || a.kit.slowFor >= length {
 			break
 		}
 	}
@@ -112,7 +109,7 @@ func (a *incarnation) stepSort(sort inputSort) bool {
 
 // mustStartNothing holds while the subject's next input may kill the process, or it is taken up only to be moved on.
 func (a *incarnation) mustStartNothing() bool {
-	if t := a.trial; t != nil && !t.saved && (t.note.Input == pb.TrialInput_INBOX_INPUT || t.note.Input == pb.TrialInput_CHECK_INPUT) {
+	if t := a.trial; t != nil && !t.saved && (t.Note.Input == pb.TrialInput_INBOX_INPUT || t.Note.Input == pb.TrialInput_CHECK_INPUT) {
 		return true
 	}
 	return a.epoch == 0 && a.items.Len() > 0 && a.items.First().GetMove() != nil

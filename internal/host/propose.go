@@ -39,8 +39,8 @@ type outgoing struct {
 	large largeSteps
 }
 
-// submit sends a command that is not a step, behind the steps that were decided before it.
-func (t *table) submit(c *pb.Command, done func(*pb.Result)) {
+// Submit sends a command that is not a step, behind the steps that were decided before it.
+func (t *table) Submit(c *pb.Command, done func(*pb.Result)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.addCommand(c, waiter{done: done})
@@ -106,7 +106,7 @@ func (t *table) propose() {
 	for o.sending = true; o.sealed.Len() > 0; {
 		p := o.sealed.Pop()
 		t.mu.Unlock()
-		t.host.cluster.Propose(t.shard, p.commands, p.land)
+		t.Cluster.Propose(t.Number, p.commands, p.land)
 		t.mu.Lock()
 	}
 	o.sending = false
@@ -120,7 +120,7 @@ func (p *proposal) land(results []*pb.Result) {
 	}
 	if p.large > 0 {
 		t.mu.Lock()
-		t.outgoing.large.landed(p.large, t.host.clock.Uptime())
+		t.outgoing.large.landed(p.large, t.Clock.Uptime())
 		t.mu.Unlock()
 	}
 	for waiters := p.waiters; len(waiters) > 0; {

@@ -7,6 +7,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host/base"
+	"github.com/tessel-freight/tessel/internal/host/load"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -28,10 +30,10 @@ func (a *incarnation) followedMail(f *flight) bool {
 
 // submitIfNoMail asks the shard, since a wake may be late or lost.
 func (a *incarnation) submitIfNoMail(f *flight, last *pb.Command) {
-	q := inboxQuery(a.id, min(a.nextItem()-1, a.inboxRead))
+	q := load.InboxQuery(a.id, min(a.nextItem()-1, a.inboxRead))
 	q.Relaxed = false
-	a.table.reads.submit(jobFunc(func() {
-		answer, err := a.table.query(q)
+	a.table.reads.Submit(base.JobFunc(func() {
+		answer, err := a.table.Query(q)
 		a.tell(func() {
 			if (err == nil || refusal.Is(err, refusal.NotFound)) && len(answer.GetInbox().GetItems()) == 0 {
 				a.table.submitStep(last, a, f)

@@ -31,7 +31,7 @@ func (t *table) fetchReceipt(r *request, standIn *tesselv1.Receipt) bool {
 	}
 	ask := (&tesselv1.GetOutcomeRequest{Subject: r.send.Subject, RequestId: r.send.RequestId, Sequence: r.send.Sequence}).CloneVT()
 	digest, answer := r.digest, reply.To(r.replyTo, int(r.index))
-	t.host.goroutines.Go(func() {
+	t.Goroutines.Go(func() {
 		defer t.receipts.waiting.Add(-1)
 		if outcome := t.awaitOutcome(ask); outcome.GetDigest() == digest && outcome.GetReceipt().GetPosition() > 0 {
 			answer(outcome.Receipt)
@@ -43,7 +43,7 @@ func (t *table) fetchReceipt(r *request, standIn *tesselv1.Receipt) bool {
 }
 
 func (t *table) awaitOutcome(ask *tesselv1.GetOutcomeRequest) *pb.Outcome {
-	ctx, cancel := context.WithTimeout(t.host.ctx, receiptTime)
+	ctx, cancel := context.WithTimeout(t.Ctx, receiptTime)
 	defer cancel()
 	select {
 	case t.receipts.asking <- struct{}{}:
@@ -51,6 +51,6 @@ func (t *table) awaitOutcome(ask *tesselv1.GetOutcomeRequest) *pb.Outcome {
 	case <-ctx.Done():
 		return nil
 	}
-	answer, _ := t.host.cluster.Query(ctx, t.shard, &pb.Query{Relaxed: true, Query: &pb.Query_Outcome{Outcome: ask}})
+	answer, _ := t.Cluster.Query(ctx, t.Number, &pb.Query{Relaxed: true, Query: &pb.Query_Outcome{Outcome: ask}})
 	return answer.GetOutcome()
 }

@@ -36,14 +36,14 @@ func (a *incarnation) noteSetback(id string, news setback) {
 
 // draftSetbacks leaves them in memory while a tractor is offline, where they would only fill its disk.
 func (a *incarnation) draftSetbacks() {
-	if p := a.table.host.provisional; a.unsavedSetbacks == nil || p != nil && !p.MayRelease() {
+	if a.unsavedSetbacks == nil || !a.table.Policy.MayRelease() {
 		return
 	}
 	for _, c := range a.view.Owed((commitment.Released | commitment.InDoubt).Has) {
 		if len(a.draft.Step().Entry.Commitments) >= stepReleases {
 			return
 		}
-		if news, found := a.unsavedSetbacks[c.Id]; found && news.addsTo(commitment.WithoutMisdatedWait(c, a.SiteTime(a.table.host.clock.Now()))) {
+		if news, found := a.unsavedSetbacks[c.Id]; found && news.addsTo(commitment.WithoutMisdatedWait(c, a.SiteTime(a.table.Clock.Now()))) {
 			a.draft.Setback(c.Id, news.failure, news.notBefore)
 		}
 	}
@@ -60,7 +60,7 @@ func (a *incarnation) askedToWait(c *tesselv1.Commitment) bool {
 	if c.NotBefore == nil {
 		return false
 	}
-	left := leftOfWait(c.NotBefore.AsTime(), a.SiteTime(a.table.host.clock.Now()))
+	left := leftOfWait(c.NotBefore.AsTime(), a.SiteTime(a.table.Clock.Now()))
 	if left > 0 {
 		a.setAlarm(a.uptime() + left)
 	}

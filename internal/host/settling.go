@@ -47,8 +47,8 @@ func (a *incarnation) joinsBacklog(promise *tesselv1.Promise) bool {
 	if a.table.host.settling.coresFull.Load() {
 		return false
 	}
-	action := a.kind.actions[promise.Action]
-	return action != nil && action.calls.Backlogged(promise.Destination)
+	action := a.kind.Actions[promise.Action]
+	return action != nil && action.CallPool.Backlogged(promise.Destination)
 }
 
 func (s *settling) count(t *turnover, number uint64, more int64) {

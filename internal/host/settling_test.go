@@ -7,11 +7,12 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/host/kinds"
 )
 
 func TestSettlingAnOldCommitmentMakesNoRoomForANewOne(t *testing.T) {
 	h := new(Host)
-	a := &incarnation{table: &table{host: h}, kind: new(hostedKind), work: new(work)}
+	a := &incarnation{table: &table{host: h}, kind: new(kinds.Kind), work: new(work)}
 	save := func(change *commitment.Change) {
 		var counted turnover
 		a.countSettling(&counted, []*commitment.Change{change})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host/base"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -30,7 +31,7 @@ func (h *Host) EndActions(ctx context.Context, subject string) {
 	t.endingHalts.Store(true)
 	t.visitSoon(ctx, subject, (*incarnation).withdrawAll)
 	if !t.awaitOutcomes(ctx, subject, func() bool { return false }) {
-		h.log.Warn("stopping with actions under way, which will be in doubt")
+		h.Log.Warn("stopping with actions under way, which will be in doubt")
 	}
 }
 
@@ -38,7 +39,7 @@ func (t *table) visitSoon(ctx context.Context, subject string, note func(*incarn
 	done := make(chan struct{})
 	if t.visit(subject, func(a *incarnation) { note(a); close(done) }) == nil {
 		t.hurry(subject)
-		await(ctx, done)
+		base.Await(ctx, done)
 	}
 }
 
@@ -97,7 +98,7 @@ var errStoppedFirst = refusal.New(refusal.Unavailable, "its tractor was stopping
 
 // spareHandler lets a tractor that is stopping record an outcome that has had to wait. The handler runs after the next start.
 func (a *incarnation) spareHandler(at *attempt) {
-	if a.table.endingActions.Load() && a.uptime()-at.endedAt > longTurn {
+	if a.table.endingActions.Load() && a.uptime()-at.endedAt > longestOutcomeWait {
 		a.draft.Veto(errStoppedFirst)
 	}
 }
@@ -106,3 +107,6 @@ func (a *incarnation) spareHandler(at *attempt) {
 func (a *incarnation) onlyEnds() bool {
 	return a.table.endingActions.Load() && a.table.ending.actions.Load() == 0
 }
+
+// longestOutcomeWait is how long an outcome may have waited, and still have its handler run during a stop.
+const longestOutcomeWait = time.Second

@@ -3,13 +3,13 @@ package host
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host/executor"
+	"github.com/tessel-freight/tessel/internal/host/kinds"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
@@ -26,11 +26,11 @@ const (
 
 // Address implements decide.Host.
 func (a *incarnation) Address(promise *tesselv1.Promise, change *commitment.Change) {
-	action, format := a.kind.actions[promise.Action], a.Format()
+	action, format := a.kind.Actions[promise.Action], a.Format()
 	if action == nil {
 		return
 	}
-	system := &action.system
+	system := &action.System
 	if promise.Repeat != tesselv1.Repeat_HARMLESS {
 		change.SentTo = system.SentTo(format, a.onBoard())
 	}
@@ -39,16 +39,8 @@ func (a *incarnation) Address(promise *tesselv1.Promise, change *commitment.Chan
 	}
 	change.System = system.Name
 	if promise.Repeat == tesselv1.Repeat_DEDUPLICATED {
-		change.FirstCallUnixMs, _ = env.BoundsOf(a.table.host.clock).UnixMilli()
+		change.FirstCallUnixMs, _ = env.BoundsOf(a.table.Clock).UnixMilli()
 	}
-}
-
-// rivalOf is "" unless a commitment's system and this host's both have names, and they differ.
-func rivalOf(c *tesselv1.Commitment, system *kind.System) string {
-	if c.System == "" || system.Name == "" || c.System == system.Name || c.Promise.Repeat == tesselv1.Repeat_HARMLESS || c.Promise.LooksUp != "" {
-		return ""
-	}
-	return fmt.Sprintf("the call went to the system %q, and this host calls %q", c.System, system.Name)
 }
 
 // elsewhere says why a system may not be the one that has a commitment's key, or returns "".
@@ -59,7 +51,7 @@ func (h *Host) elsewhere(c *tesselv1.Commitment, system *kind.System) string {
 	case c.System != "" && system.Name == "":
 		return fmt.Sprintf("the call went to the system %q, and this host names none", c.System)
 	case c.System != "":
-		return rivalOf(c, system)
+		return kinds.RivalOf(c, system)
 	case c.SentTo == 0 && h.Format() >= commitment.NamesSystems:
 		return unknownSystem
 	case system.AnotherNamedAt6(c.SentTo):
@@ -72,13 +64,13 @@ func (h *Host) elsewhere(c *tesselv1.Commitment, system *kind.System) string {
 }
 
 // whyNoRepeat says why the outside system might carry out a repeat, or returns "".
-func (a *incarnation) whyNoRepeat(c *tesselv1.Commitment, action *action) string {
+func (a *incarnation) whyNoRepeat(c *tesselv1.Commitment, action *kinds.Action) string {
 	h := a.table.host
 	// Whatever a performer calls, it is the same for as long as its process lives.
-	if why := h.elsewhere(c, &action.system); why != "" && (why != unknownSystem || c.Release == nil || c.Release.Run != a.run) {
+	if why := h.elsewhere(c, &action.System); why != "" && (why != unknownSystem || c.Release == nil || c.Release.Run != a.run) {
 		return why
 	}
-	return h.forgotten(c, &action.system)
+	return h.forgotten(c, &action.System)
 }
 
 // forgotten leaves half of a window for a call's way there, and for clocks that differ.
@@ -86,7 +78,7 @@ func (h *Host) forgotten(c *tesselv1.Commitment, system *kind.System) string {
 	if c.Promise.Repeat != tesselv1.Repeat_DEDUPLICATED || c.FirstCallUnixMs == 0 && h.Format() < commitment.NamesSystems {
 		return ""
 	}
-	first, now := time.UnixMilli(c.FirstCallUnixMs), env.BoundsOf(h.clock)
+	first, now := time.UnixMilli(c.FirstCallUnixMs), env.BoundsOf(h.Clock)
 	switch end := first.Add(system.Window / 2); {
 	case c.FirstCallUnixMs == 0, system.Window == 0:
 		return unknownAge
@@ -104,7 +96,7 @@ func (at *attempt) lateRepeat() error {
 	if at.commitment.Repeats == 0 {
 		return nil
 	}
-	if why := at.table.host.forgotten(at.commitment, &at.action.system); why != "" {
+	if why := at.table.host.forgotten(at.commitment, &at.action.System); why != "" {
 		at.lapsed.Store(true)
 		return errors.New(why)
 	}
@@ -119,15 +111,15 @@ func checkedElsewhere(c *tesselv1.Commitment, system *kind.System) bool {
 }
 
 // weighCheck takes no other system's word that a call never ran. That it was done holds from anyone who was asked, since no two calls share a key.
-func (a *incarnation) weighCheck(c *tesselv1.Commitment, action *action, result kind.Result) *kind.Result {
+func (a *incarnation) weighCheck(c *tesselv1.Commitment, action *kinds.Action, result kind.Result) *kind.Result {
 	if result.Ending != kind.Failed {
 		return &result
 	}
 	why := a.whyNoRepeat(c, action)
-	if why == unknownAge && action.system.Window == 0 {
+	if why == unknownAge && action.System.Window == 0 {
 		why = "" // The action no longer relies on a memory that ends.
 	}
-	if why == "" && checkedElsewhere(c, &action.system) {
+	if why == "" && checkedElsewhere(c, &action.System) {
 		why = otherAddress
 	}
 	if why != "" {
@@ -137,7 +129,7 @@ func (a *incarnation) weighCheck(c *tesselv1.Commitment, action *action, result 
 }
 
 // noteWithheld has a commitment that no check will end say why it is not repeated.
-func (a *incarnation) noteWithheld(c *tesselv1.Commitment, action *action) {
+func (a *incarnation) noteWithheld(c *tesselv1.Commitment, action *kinds.Action) {
 	if !commitment.MayRepeat(c) {
 		return
 	}
@@ -150,15 +142,5 @@ func (a *incarnation) noteWithheld(c *tesselv1.Commitment, action *action) {
 		r.withheld = failure
 		a.setRetry(c.Id, r)
 		a.noteSetback(c.Id, setback{failure: failure})
-	}
-}
-
-// warnOfUnknownSystems tells of them at the start, since the first sign would otherwise be a doubt that never ends.
-func (k *hostedKind) warnOfUnknownSystems(log *slog.Logger) {
-	for name, action := range k.actions {
-		endsDoubts := action.repeat == tesselv1.Repeat_DEDUPLICATED || action.canCheck && action.repeat == tesselv1.Repeat_NEVER
-		if name == action.names[0] && endsDoubts && !action.system.Known() {
-			log.Warn("a performer has no System or Address, so after a crash only a check that finds its work done ends a doubt", "kind", k.Name(), "action", name)
-		}
 	}
 }

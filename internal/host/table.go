@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/host/base"
+	"github.com/tessel-freight/tessel/internal/host/crashguard"
+	"github.com/tessel-freight/tessel/internal/host/load"
+	"github.com/tessel-freight/tessel/internal/host/standby"
 )
 
 // table holds one shard's subjects that are in memory, and carries mail to them.
@@ -19,29 +22,19 @@ type table struct {
 	endingActions atomic.Bool
 	// endingHalts follows once the calls that the stop waits for have ended.
 	endingHalts atomic.Bool
-	lingering   lingering
 
-	host         *Host
-	shard        uint32
-	loads, reads *pool
-	run          atomic.Uint64
+	*base.Shard
+	host     *Host
+	guard    *crashguard.Shard
+	standbys *standby.Shard
+	loads    *load.Shard
+	reads    *base.Pool
 	// yielding counts the yields that the shard has yet to answer. Until then its leader takes this host for the holder, and has not chosen it anew.
-	yielding   atomic.Int32
-	stepsSaved atomic.Uint64
-	enrolment  enrolment
-	ending     runEnding
-	listeners  listeners
-	leases     leaseGauge
-	standbys   standbys
-	stash      stash
-	receipts   receipts
-	// stateReads has a token for each read of a state under way, and stateReaders counts those who wait for one.
-	stateReads   chan struct{}
-	stateReaders atomic.Int32
-	// snapshotting is this shard's part of the host's.
-	snapshotting atomic.Int64
-	// openTrials has the notes of the trials that have begun and not ended.
-	openTrials sync.Map
+	yielding  atomic.Int32
+	ending    runEnding
+	listeners listeners
+	leases    leaseGauge
+	receipts  receipts
 	// clockMovedAt is an uptime.
 	clockMovedAt atomic.Int64
 
@@ -56,9 +49,8 @@ type table struct {
 	// sweptAt is a clock that is good enough for idle times, and costs no system call.
 	sweptAt time.Duration
 	// now is zero, or a reading of the wall clock that is later than all mail, and about as young as helpAfter at most.
-	now time.Time
-	// left means that the last run has ended, and no other may begin.
-	left, closed bool
+	now    time.Time
+	closed bool
 }
 
 // mail is what has come for a subject since its last turn.
@@ -77,22 +69,21 @@ type mail struct {
 }
 
 func newTable(h *Host, shard uint32, shards int) *table {
-	t := &table{
-		host: h, shard: shard, sweptAt: h.clock.Uptime(), subjects: newRoll(),
-		loads:      newPool(min(max(hostLoads/shards, minShardLoads), maxShardLoads), &h.goroutines),
-		reads:      newPool(maxShardReads, &h.goroutines),
-		stateReads: make(chan struct{}, stateReadsAtOnce),
-	}
-	t.crew.wake, t.standbys.total = make(chan struct{}, 1), &h.standbyBytes
+	t := &table{host: h, sweptAt: h.Clock.Uptime(), subjects: newRoll(), reads: base.NewPool(maxShardReads, &h.Goroutines)}
+	t.Shard = &base.Shard{Env: h.Env, Number: shard, Runner: t}
+	t.guard = h.guard.For(t.Shard)
+	t.standbys = h.standbys.Add(t.guard, t)
+	t.loads = h.loader.Add(shards, t.guard, t.standbys, t)
+	t.crew.wake = make(chan struct{}, 1)
 	t.receipts.asking = make(chan struct{}, receiptsAtOnce)
-	t.run.Store(h.self.Boot)
+	t.Run.Store(h.Self.Boot)
 	return t
 }
 
-// endRun replaces a run that the shard has ended, unless that is already done.
-func (t *table) endRun(run uint64) {
-	if t.run.CompareAndSwap(run, rand.Uint64()|1) {
-		t.host.log.Warn("the shard fenced this host's run", "shard", t.shard, "run", run)
+// EndRun replaces a run that the shard has ended, unless that is already done.
+func (t *table) EndRun(run uint64) {
+	if t.Run.CompareAndSwap(run, rand.Uint64()|1) {
+		t.Log.Warn("the shard fenced this host's run", "shard", t.Number, "run", run)
 		t.listeners.clear()
 		t.forgetFailures()
 	}
@@ -103,12 +94,8 @@ func (t *table) forgetFailures() {
 	t.host.executor.ForgetSubjects(func(id string) bool { return t.host.table(id) == t })
 }
 
-func (t *table) query(q *pb.Query) (*pb.Answer, error) {
-	return t.host.cluster.Query(t.host.ctx, t.shard, q)
-}
-
 func (t *table) wake(id string) {
-	t.rouse(id, func(a *incarnation) { a.mail.invited, a.mail.woken = t.run.Load(), true })
+	t.rouse(id, func(a *incarnation) { a.mail.invited, a.mail.woken = t.Run.Load(), true })
 }
 
 // Remind makes sure that a subject which this host holds is seeing to its unsettled commitments.
@@ -123,7 +110,7 @@ func (h *Host) Remind(subject string) {
 func (t *table) rouse(id string, leave func(*incarnation)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.subjects.find(id) == nil && t.loads.backlog() >= maxWakeBacklog {
+	if t.subjects.find(id) == nil && t.loads.Backlog() >= maxWakeBacklog {
 		return // The leader will ask again.
 	}
 	if a, refused := t.open(id); refused == nil {
@@ -147,10 +134,10 @@ func (t *table) visit(id string, note func(*incarnation)) *tesselv1.Refusal {
 // open finds a subject or adds it. The caller must schedule it.
 func (t *table) open(id string) (*incarnation, *tesselv1.Refusal) {
 	if t.closed {
-		return nil, refusal.New(refusal.Unavailable, "host %s is shutting down", t.host.self.Name)
+		return nil, refusal.New(refusal.Unavailable, "host %s is shutting down", t.Self.Name)
 	}
-	if t.left {
-		return nil, refusal.New(refusal.Moving, "host %s is stopping", t.host.self.Name)
+	if t.Left.Load() {
+		return nil, refusal.New(refusal.Moving, "host %s is stopping", t.Self.Name)
 	}
 	if a := t.subjects.find(id); a != nil {
 		return a, nil
@@ -159,9 +146,9 @@ func (t *table) open(id string) (*incarnation, *tesselv1.Refusal) {
 	if err != nil {
 		return nil, refusal.New(refusal.Invalid, "%v", err)
 	}
-	hosted := t.host.kinds[parsed.Kind]
+	hosted := t.Kinds[parsed.Kind]
 	if hosted == nil {
-		return nil, refusal.New(refusal.NoHost, "host %s does not run subjects of kind %q", t.host.self.Name, parsed.Kind)
+		return nil, refusal.New(refusal.NoHost, "host %s does not run subjects of kind %q", t.Self.Name, parsed.Kind)
 	}
 	// The id may point into a whole batch of requests.
 	a := &incarnation{table: t, kind: hosted, id: strings.Clone(id)}
@@ -181,6 +168,6 @@ func (t *table) close() {
 		t.schedule(a)
 	}
 	t.dismissCrew()
-	t.loads.close()
-	t.reads.close()
+	t.loads.Close()
+	t.reads.Close()
 }

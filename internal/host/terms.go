@@ -20,7 +20,7 @@ func (a *incarnation) termsAdmit(c *tesselv1.Commitment) bool {
 	if !commitment.HasTerms(promise) {
 		return true
 	}
-	now := env.BoundsOf(h.clock)
+	now := env.BoundsOf(h.Clock)
 	waits := func(c *tesselv1.Commitment) bool { return commitment.AwaitsTerms(c, now.Earliest) }
 	switch ahead := a.onBoard() && !promise.StartsOffline; {
 	case promise.Undated != nil && promise.EarliestStart != nil && (ahead || !a.timeInDoubt()): // After the reading, which a link may have moved on.
@@ -32,9 +32,9 @@ func (a *incarnation) termsAdmit(c *tesselv1.Commitment) bool {
 	case !ahead && commitment.AwaitsPrior(c):
 	case !ahead:
 		a.lookAgainAt(promise.EarliestStart.AsTime(), now)
-	case h.provisional != nil && commitment.TooEarly(promise, now.Earliest.Add(h.lease())):
+	case h.Policy.Starter != nil && commitment.TooEarly(promise, now.Earliest.Add(h.Lease())):
 		// It could not start without a link in between, and a crash would put it in doubt.
-		a.lookAgainAt(promise.EarliestStart.AsTime().Add(-h.lease()), now)
+		a.lookAgainAt(promise.EarliestStart.AsTime().Add(-h.Lease()), now)
 	case !a.view.OwesAtLeast(limits.ReleasedAhead, func(c *tesselv1.Commitment) bool { return commitment.Released.Has(c) && waits(c) }):
 		return true
 	default:
@@ -48,14 +48,13 @@ func (a *incarnation) siteAdmits(c *tesselv1.Commitment) bool {
 	if c.Promise.StartsOffline {
 		return !a.table.endingHalts.Load()
 	}
-	p := a.table.host.provisional
-	return !a.quiet() && (p == nil || p.MayRelease())
+	return !a.quiet() && a.table.Policy.MayRelease()
 }
 
 // inTime is checked with each lease.
 func (at *attempt) inTime() bool {
 	promise := at.commitment.Promise
-	return promise.LatestStart == nil || !commitment.TooLate(promise, env.BoundsOf(at.table.host.clock).Latest)
+	return promise.LatestStart == nil || !commitment.TooLate(promise, env.BoundsOf(at.table.Clock).Latest)
 }
 
 // untilTooLate bounds a wait within a call, since a commitment does not expire while its call is under way.
@@ -64,18 +63,18 @@ func (at *attempt) untilTooLate(ctx context.Context) (context.Context, context.C
 	if latest == nil || !at.claimed.Load() {
 		return ctx, func() {}
 	}
-	return context.WithTimeout(ctx, latest.AsTime().Sub(env.BoundsOf(at.table.host.clock).Latest))
+	return context.WithTimeout(ctx, latest.AsTime().Sub(env.BoundsOf(at.table.Clock).Latest))
 }
 
 // awaitTerms reports whether those of an attempt on board are met. If not it waits a while, and the lease must then be checked again.
 func (at *attempt) awaitTerms(ctx context.Context) bool {
 	h, c := at.table.host, at.commitment
-	switch now := env.BoundsOf(h.clock); {
+	switch now := env.BoundsOf(h.Clock); {
 	case commitment.AwaitsPrior(c) && !at.priorFulfilled:
-		at.priorFulfilled = h.provisional.AwaitPrior(ctx, c.Id)
+		at.priorFulfilled = h.Policy.Starter.AwaitPrior(ctx, c.Id)
 	case commitment.TooEarly(c.Promise, now.Earliest):
 		wait := c.Promise.EarliestStart.AsTime().Sub(now.Earliest)
-		h.provisional.AwaitsTime(wait)
+		h.Policy.AwaitsTime(wait)
 		syncx.Sleep(ctx, min(max(wait, moment), recheck))
 	case commitment.TooLate(c.Promise, now.Latest):
 		syncx.Sleep(ctx, recheck) // The bounds may narrow. If not, its expiry ends ctx.
@@ -90,14 +89,14 @@ type expiryCause struct{}
 
 // stepExpiry calls off the commitments that could still start, though their latest starts have surely come.
 func (a *incarnation) stepExpiry() bool {
-	p, now := a.table.host.provisional, env.BoundsOf(a.table.host.clock)
+	p, now := &a.table.Policy, env.BoundsOf(a.table.Clock)
 	var expired []*tesselv1.Commitment
 	for _, c := range a.view.Owed(func(c *tesselv1.Commitment) bool { return c.Promise.LatestStart != nil && !c.CancelRequested }) {
 		switch {
 		case !commitment.TooLate(c.Promise, now.Earliest):
 			a.lookAgainAt(c.Promise.LatestStart.AsTime(), now)
 		case !commitment.Due(c) && !a.awaitsStart(c):
-		case p != nil && !p.MayExpire(c):
+		case !p.MayExpire(c):
 			a.lookAgainIn(recheck)
 		case len(expired) < stepReleases:
 			expired = append(expired, c)
@@ -141,8 +140,8 @@ func (a *incarnation) disownEarlierReleases() (some bool) {
 // giveUpForlorn settles one commitment that no repeat will. Its check, and any word of it that has come, go first.
 func (a *incarnation) giveUpForlorn() (done bool) {
 	for _, c := range a.view.Owed(commitment.Forlorn) {
-		action := a.kind.actions[c.Promise.Action]
-		unchecked := action == nil || action.canCheck && a.retries[c.Id].fruitless == 0
+		action := a.kind.Actions[c.Promise.Action]
+		unchecked := action == nil || action.Checks && a.retries[c.Id].fruitless == 0
 		called := a.attempts.has(c.Id) || a.ended.find(func(at *attempt) bool { return at.commitment.Id == c.Id }) != nil
 		switch {
 		case unchecked || a.awaitsWord(c):

@@ -49,7 +49,7 @@ func (t *table) runTurn(a *incarnation, kit *kit) {
 		return
 	}
 	if t.now.IsZero() {
-		t.now = t.host.clock.Now()
+		t.now = t.Clock.Now()
 	}
 	kit.now = t.now
 	t.mu.Unlock()

@@ -58,7 +58,7 @@ func (a *incarnation) shardHasRoom(r *request) bool {
 	t := a.table
 	l := &t.outgoing.large
 	// A tractor saves on board, and a trial that is not used must be saved again.
-	if l.unsaved.Load() < leastUnsavedBytes || t.host.provisional != nil || a.trial != nil {
+	if l.unsaved.Load() < leastUnsavedBytes || t.Policy.Provisional || a.trial != nil {
 		return true
 	}
 	t.mu.Lock()
@@ -69,7 +69,7 @@ func (a *incarnation) shardHasRoom(r *request) bool {
 		return true
 	}
 	a.shed(largeWait, func() *tesselv1.Refusal {
-		return refusal.New(refusal.Overloaded, "shard %d has more large requests than it can save, and this one waited for over %v", t.shard, largeWait)
+		return refusal.New(refusal.Overloaded, "shard %d has more large requests than it can save, and this one waited for over %v", t.Number, largeWait)
 	})
 	if room = room && a.waiting.first == r; !room {
 		a.setAlarm(a.uptime() + coresPoll)

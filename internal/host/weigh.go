@@ -4,9 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host/crashguard"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
@@ -17,9 +16,8 @@ import (
 // since it was measured is measured again, in rounds that take one part in weighShare of one core at most.
 const weighEvery, weighShare = time.Second, 4
 
-// A state sits out one round for each roundBytes of its size. Its subject waits while it is
-// encoded, and what is large already cannot grow by a large part unnoticed (worthMeasuring).
-const roundBytes = 16 << 10
+// The memory of weighedAtOnce states is fetched together.
+const weighedAtOnce = 32
 
 // weigher is the goroutine that does those rounds.
 type weigher struct {
@@ -33,40 +31,34 @@ type weigher struct {
 
 func (h *Host) weighChanged() {
 	w := &weigher{host: h, member: newMember()}
-	for syncx.Sleep(h.ctx, weighEvery) {
+	for syncx.Sleep(h.Ctx, weighEvery) {
 		w.round++
 		for _, t := range h.tables {
 			w.weighAll(t, &changedSubjects{weigher: w, table: t, ids: t.takeUnweighed()}, nil)
-			w.weighAll(t, &changedStandbys{weigher: w, table: t, all: t.standbys.takeUnweighed()}, h.follower)
-			h.shedStandbys()
+			w.weighAll(t, t.standbys.Changed(w.round), h.guard.Standbys)
+			h.standbys.Shed()
 		}
 	}
 }
 
-// weighAll sets the mark of a follower, which may be nil, while it works.
-func (w *weigher) weighAll(t *table, list encodables, marking *follower) {
-	for next := 0; next < list.len() && w.host.ctx.Err() == nil; {
+// weighAll sets a mark, which may be nil, while it works.
+func (w *weigher) weighAll(t *table, list crashguard.States, marking *crashguard.StandbyMark) {
+	for next := 0; next < list.Len() && w.host.Ctx.Err() == nil; {
 		began := time.Now()
-		marking.countInKinds(t.shard, 1)
-		next = t.encodeSome(list, next)
-		marking.countInKinds(t.shard, -1)
+		marking.Count(t.Number, 1)
+		next = t.guard.EncodeSome(list, next)
+		marking.Count(t.Number, -1)
 		// An encoder that hangs is not charged in full.
 		if w.owed += (weighShare - 1) * min(time.Since(began), weighEvery); w.owed > 10*time.Millisecond {
-			syncx.Sleep(w.host.ctx, w.owed)
+			syncx.Sleep(w.host.Ctx, w.owed)
 			w.owed = 0
 		}
 	}
 }
 
-// sitsOut goes by the subject too, so that large states which began together are not encoded together.
-func (w *weigher) sitsOut(id string, t *tail) bool {
-	rounds := uint64(t.stateBytes/roundBytes + 1)
-	return rounds > 1 && !t.guessed && (w.round+xxhash.Sum64String(id))%rounds != 0
-}
-
 // weighLater runs under the lock, between the subject's turns.
 func (t *table) weighLater(a *incarnation) {
-	if a.tail.changed && !a.unweighed {
+	if a.tail.Changed && !a.unweighed {
 		a.unweighed, t.unweighed = true, append(t.unweighed, a.id)
 	}
 }
@@ -84,13 +76,13 @@ type changedSubjects struct {
 	table *table
 	ids   []string
 	// prints are those of the ids that were fetched last.
-	prints [fetchedAtOnce]hashmap.Print
+	prints [weighedAtOnce]hashmap.Print
 	// how the present turn found its subject.
 	how ending
 }
 
-func (c *changedSubjects) len() int             { return len(c.ids) }
-func (c *changedSubjects) subject(i int) string { return c.ids[i] }
+func (c *changedSubjects) Len() int             { return len(c.ids) }
+func (c *changedSubjects) Subject(i int) string { return c.ids[i] }
 
 func (c *changedSubjects) prefetch(ids []string) {
 	prints := c.prints[:len(ids)]
@@ -110,25 +102,25 @@ func (c *changedSubjects) prefetch(ids []string) {
 	}
 }
 
-func (c *changedSubjects) borrow(i int) *decide.View {
+func (c *changedSubjects) Borrow(i int) *decide.View {
 	t, as := c.table, c.member
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if i%fetchedAtOnce == 0 {
-		c.prefetch(c.ids[i:min(i+fetchedAtOnce, len(c.ids))])
+	if i%weighedAtOnce == 0 {
+		c.prefetch(c.ids[i:min(i+weighedAtOnce, len(c.ids))])
 	}
-	a := t.subjects.at(c.prints[i%fetchedAtOnce])
+	a := t.subjects.at(c.prints[i%weighedAtOnce])
 	if a == nil {
 		return nil
 	}
-	if a.unweighed = false; a.scheduled || !a.tail.changed || t.closed {
+	if a.unweighed = false; a.scheduled || !a.tail.Changed || t.closed {
 		return nil
 	}
 	if a.view == nil || !a.view.Whole() {
-		a.tail.changed = false
+		a.tail.Changed = false
 		return nil
 	}
-	if c.sitsOut(a.id, &a.tail) {
+	if a.tail.SitsOut(a.id, c.round) {
 		t.weighLater(a)
 		return nil
 	}
@@ -143,11 +135,11 @@ func (c *changedSubjects) borrow(i int) *decide.View {
 	return a.view
 }
 
-func (c *changedSubjects) giveBack(_ int, snapshot *tesselv1.Snapshot, err error) {
+func (c *changedSubjects) GiveBack(_ int, snapshot *tesselv1.Snapshot, err error) {
 	t, as := c.table, c.member
 	a := as.serving
-	t.stashState(a.id, a.view, &a.tail, snapshot)
-	if a.tail.note(a.kind, snapshot, err); errors.Is(err, errGivenUp) {
+	t.standbys.Stash(a.id, a.view, &a.tail, snapshot)
+	if a.tail.Measured(&a.kind.Size, snapshot, err); errors.Is(err, crashguard.ErrGivenUp) {
 		a.discard()
 		c.how = endReady
 	}
@@ -158,46 +150,4 @@ func (c *changedSubjects) giveBack(_ int, snapshot *tesselv1.Snapshot, err error
 	kit := t.host.takeKit()
 	t.endClaim(a, c.how, kit)
 	t.host.kits.Put(kit)
-}
-
-// changedStandbys lends the states of standbys.
-type changedStandbys struct {
-	*weigher
-	table *table
-	all   []*standby
-}
-
-func (c *changedStandbys) len() int             { return len(c.all) }
-func (c *changedStandbys) subject(i int) string { return c.all[i].subject }
-
-func (c *changedStandbys) borrow(i int) *decide.View {
-	standbys, s := &c.table.standbys, c.all[i]
-	if i%fetchedAtOnce == 0 {
-		standbys.prefetch(c.all[i:min(i+fetchedAtOnce, len(c.all))])
-	}
-	if !s.claim() {
-		standbys.weighLater(s)
-		return nil
-	}
-	if s.unweighed = s.tail.changed && c.sitsOut(s.subject, &s.tail); s.unweighed {
-		standbys.weighLater(s)
-	} else if c.host.blamed(s.subject) {
-		s.view = nil
-	} else if s.tail.changed {
-		if c.host.follower.wary() {
-			s.view.SuspectEncoder(true)
-		}
-		return s.view
-	}
-	standbys.release(s)
-	return nil
-}
-
-func (c *changedStandbys) giveBack(i int, snapshot *tesselv1.Snapshot, err error) {
-	s := c.all[i]
-	c.table.stashState(s.subject, s.view, &s.tail, snapshot)
-	if s.tail.note(s.kind, snapshot, err); errors.Is(err, errGivenUp) {
-		s.view = nil
-	}
-	c.table.standbys.release(s)
 }

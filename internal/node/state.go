@@ -11,7 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
-	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/host/load"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -69,7 +69,7 @@ func (s *stateReaders) answer(ctx context.Context, from string, ask *pb.Ask) (*p
 	ctx, cancel := context.WithTimeout(ctx, stateTime)
 	defer cancel()
 	if ask.Ticket.GetRound() == suspectRound {
-		ctx = host.Suspect(ctx)
+		ctx = load.Suspect(ctx)
 	}
 	n, read := s.node, s.node.host.ReadState
 	if n.cfg.isServer() && n.roster.View().Heard[from].GetGuest() {
