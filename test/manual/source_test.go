@@ -7,6 +7,7 @@ import (
 	"go/parser"
 	"go/token"
 	"go/types"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -17,10 +18,16 @@ import (
 // source works out the constants of packages, unexported ones too, without compiling them.
 type source struct {
 	t        *testing.T
+	goroot   string
 	packages map[string]*types.Package
 }
 
-func newSource(t *testing.T) source { return source{t, map[string]*types.Package{}} }
+// newSource asks Go where it is, since a test that is built with -trimpath does not know.
+func newSource(t *testing.T) source {
+	goroot, err := exec.Command("go", "env", "GOROOT").Output()
+	require.NoError(t, err)
+	return source{t, strings.TrimSpace(string(goroot)), map[string]*types.Package{}}
+}
 
 // Import loads only what constants are made from. Whatever else that leaves undefined is of no interest.
 func (s source) Import(path string) (*types.Package, error) {
@@ -34,7 +41,7 @@ func (s source) load(path string) *types.Package {
 	if s.packages[path] != nil {
 		return s.packages[path]
 	}
-	dir := filepath.Join(build.Default.GOROOT, "src", path)
+	dir := filepath.Join(s.goroot, "src", path)
 	if own, ok := strings.CutPrefix(path, module); ok {
 		dir = root + own
 	}
