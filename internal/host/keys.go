@@ -71,8 +71,8 @@ func (a *incarnation) keyIsBarred(c *tesselv1.Commitment, action *kinds.Action) 
 			}
 		}
 	}
-	if why == "" && rules.GetSeveralSites() && action.system.KeyHome != kind.EachSite {
-		why = whyUnaccepted(rules, action.system.KeyNames(a.kind.Name(), action.names[0]))
+	if why == "" && rules.GetSeveralSites() && action.System.KeyHome != kind.EachSite {
+		why = whyUnaccepted(rules, action.System.KeyNames(a.kind.Name(), action.Names[0]))
 	}
 	if why != "" {
 		a.noteUnperformed(c, why)
