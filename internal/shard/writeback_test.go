@@ -91,11 +91,16 @@ func (d *deferrer) chores() string {
 		stalled, err = shard.Stalled(d.tables, time.UnixMilli(0))
 	}
 	require.NoError(d, err)
-	scope = shard.Scope{Queues: true}
+	return fmt.Sprint(pending, stalled)
+}
+
+// queues reads what a new leader reads once.
+func (d *deferrer) queues() []shard.Queue {
+	scope := shard.Scope{Queues: true}
 	require.NoError(d, d.machine.WriteBack(d.tables, scope))
 	queues, err := shard.Queues(scope.Confine(d.tables))
 	require.NoError(d, err)
-	return fmt.Sprint(pending, stalled, queues)
+	return queues
 }
 
 // checkpoint writes everything back, which must leave the rows of a replica that defers nothing.
@@ -164,6 +169,7 @@ func requireWritingBackChangesNothing(t testing.TB, log [][]byte, random *rand.R
 		}
 		if random.IntN(8) == 0 {
 			require.Equal(t, always.chores(), some.chores(), "batch %d", i)
+			require.Equal(t, always.queues(), some.queues(), "batch %d", i)
 		}
 		fresh := questionsAbout(batch, always.tables)
 		questions = append(questions, fresh...)

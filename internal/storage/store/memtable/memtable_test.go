@@ -156,7 +156,12 @@ func TestAScanOfOneTableDoesNotSortTheNext(t *testing.T) {
 	for n := range keys {
 		table.Put([]byte(key(n)), []byte("row"))
 	}
-	before := table.Bytes()
-	require.NoError(t, table.View().Over(nothing{}).Scan([]byte("p"), []byte("q"), func(_, _ []byte) bool { return true }))
-	require.Equal(t, before, table.Bytes(), "sorted rows take memory")
+	// Sorted rows take memory.
+	bytesAfterScan := func(to string) int {
+		require.NoError(t, table.View().Over(nothing{}).Scan([]byte("p"), []byte(to), func(_, _ []byte) bool { return true }))
+		return table.Bytes()
+	}
+	unsorted := bytesAfterScan("pz")
+	require.Equal(t, unsorted, bytesAfterScan("q"))
+	require.Greater(t, bytesAfterScan("q0"), unsorted)
 }
