@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 const unbounded = math.MaxInt
@@ -20,6 +21,14 @@ func pageOf(limit uint32) page {
 		limit = limits.PageItems
 	}
 	return page{items: int(limit), bytes: limits.PageBytes}
+}
+
+// PageItems is the most entries that a query takes as a page of a journal, or 0 if it takes none so.
+func PageItems(q *pb.Query) int {
+	if q.GetJournal() == nil && q.GetLoad() == nil {
+		return 0
+	}
+	return pageOf(q.GetJournal().GetLimit()).items
 }
 
 // fits takes the room for one more item, if there is enough.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -18,7 +17,6 @@ func TestARetiredStateIsReadFromManySegmentsOfASlowArchive(t *testing.T) {
 }
 
 func TestTheArchivedSegmentsOfARetiredStateAreReadSideBySide(t *testing.T) {
-	knownbug.Expect(t, "they were read in turn")
 	onSite(t, limit, func(t *testing.T, s *site) {
 		require.Less(t, readRetiredState(t, s), 4*time.Second, "they were read in turn")
 	})

@@ -32,8 +32,8 @@ type disk struct {
 	// Sealed entries are read only if there is a ctx.
 	history segment.List
 	ctx     context.Context
-	// paged says that the reader of a journal will ask again for what it does not get.
-	paged bool
+	// pageItems is set if the reader of a journal takes at most so many entries, and will ask again for those that it does not get.
+	pageItems int
 	// unread makes whatever needs the database fail.
 	unread bool
 	// points serves lookups. Each scan has a clone, since its visitor may read too.

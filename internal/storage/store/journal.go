@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
@@ -139,11 +140,11 @@ func (j *journal) segments(through uint64) error {
 			began = time.Now()
 		}
 		more := j.pass(link)
-		late = more && j.paged && time.Since(began) > pageTime
+		late = more && j.pageItems > 0 && time.Since(began) > pageTime
 		return more && !late
 	}
-	switch _, err := j.store.sealed.Links(j.ctx, j.history, j.subject, j.at, through, pass); {
-	case late, err != nil && j.paged && !began.IsZero():
+	switch _, err := j.store.sealed.Links(segment.Wanting(j.ctx, uint64(j.pageItems)), j.history, j.subject, j.at, through, pass); {
+	case late, err != nil && j.pageItems > 0 && !began.IsZero():
 		return shard.ErrPageEnds
 	case err != nil:
 		return &shard.SealedError{Through: through, Cause: err}

@@ -178,13 +178,19 @@ type journal struct {
 	visit          func(shard.Link) bool
 	stopped        bool
 	scratch        page
+	// wants is as in Wanting, and scouts is nil until a segment is far away.
+	wants  uint64
+	scouts *scouts
+	metFar bool
 }
 
 // Links visits a subject's entries after one position, through another, and reports whether visit wants more.
 // Its only error is ErrUnavailable.
 func (r *Reader) Links(ctx context.Context, list List, subject string, after, through uint64, visit func(shard.Link) bool) (more bool, _ error) {
 	j := &journal{Reader: r, codec: codecs.Get().(*codec), ctx: ctx, list: list, subject: subject, after: after, through: through, visit: visit}
+	j.wants, _ = ctx.Value(wantsKey{}).(uint64)
 	defer codecs.Put(j.codec)
+	defer func() { j.scouts.dismiss() }()
 	err := j.search(list.roots())
 	for !j.done() && j.readRemnants() && !j.done() {
 		err = j.search(list.roots())
@@ -205,7 +211,11 @@ func (j *journal) search(segments []Info) (failed error) {
 	first := len(segments)
 	for first > 0 {
 		first--
-		unread[first] = j.try(j.ctx, segments[first], partTime, func(ctx context.Context, from Source) (err error) {
+		var last uint64
+		if !j.metFar && !j.Folder.Has(segments[first]) {
+			j.metFar, last = true, j.through // A short tail is most likely all here.
+		}
+		unread[first] = j.try(segments[first], last, func(ctx context.Context, from Source) (err error) {
 			records[first], err = j.find(ctx, from, segments[first])
 			return err
 		})
@@ -221,7 +231,7 @@ func (j *journal) search(segments []Info) (failed error) {
 		case unread[i] != nil:
 			failed = mayPass(failed, unread[i])
 		case found != nil && found.after <= j.after:
-			failed = mayPass(failed, j.read(segments[i], found))
+			failed = mayPass(failed, j.read(segments[i], found, found.last()))
 		}
 	}
 	return failed
@@ -268,10 +278,10 @@ func (r *Reader) indexPage(ctx context.Context, from Source, segment Info, f fen
 var errMisindexed = errors.New("its index lists entries that it lacks")
 
 // read visits what is wanted of a segment that has the subject. found is nil if its record is yet to be read.
-func (j *journal) read(segment Info, found *record) error {
+func (j *journal) read(segment Info, found *record, last uint64) error {
 	if segment.Level == 0 {
 		// Another source takes up where a damaged one left off.
-		return j.try(j.ctx, segment, partTime, func(ctx context.Context, from Source) (err error) {
+		return j.try(segment, last, func(ctx context.Context, from Source) (err error) {
 			if found == nil {
 				found, err = j.find(ctx, from, segment)
 			}
@@ -279,17 +289,17 @@ func (j *journal) read(segment Info, found *record) error {
 		})
 	}
 	below := j.list.Below(segment)
-	if found == nil && j.try(j.ctx, segment, partTime, func(ctx context.Context, from Source) (err error) {
+	if found == nil && j.try(segment, last, func(ctx context.Context, from Source) (err error) {
 		found, err = j.find(ctx, from, segment)
 		return err
 	}) != nil {
 		return j.search(below)
 	}
-	return j.eachPart(found, func(p part, _ uint64) error {
+	return j.eachPart(found, func(p part, after uint64) error {
 		if p.at >= uint64(len(below)) {
 			return fmt.Errorf("%v: %w: %w", segment, ErrUnavailable, errMisindexed)
 		}
-		return j.read(below[p.at], nil)
+		return j.read(below[p.at], nil, after+p.entries)
 	})
 }
 
@@ -317,11 +327,15 @@ func (j *journal) readBlock(ctx context.Context, from Source, segment Info, p pa
 	if !segment.holds(p) {
 		return errMalformed
 	}
-	j.packed = slices.Grow(j.packed[:0], int(p.size))[:p.size]
-	if err := readAheadOf(ctx).readAt(ctx, from, segment, j.packed, int64(p.at)); err != nil {
-		return err
+	packed := j.scouts.takeBlock(segment, p.at)
+	if packed == nil {
+		j.packed = slices.Grow(j.packed[:0], int(p.size))[:p.size]
+		if err := readAheadOf(ctx).readAt(ctx, from, segment, j.packed, int64(p.at)); err != nil {
+			return err
+		}
+		packed = j.packed
 	}
-	if err := j.unpack(j.packed); err != nil {
+	if err := j.unpack(packed); err != nil {
 		return err
 	}
 	r := p.open(j.block, after, segment.After)
