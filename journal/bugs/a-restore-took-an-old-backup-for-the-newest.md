@@ -22,11 +22,25 @@ A restore called segments lost that a listing had only left out. It now asks for
 | Names made from the time | The restore would depend on its clock, and would not know how far back to look. |
 | Numbered pointers with no gap, found by doubling and halving | Chosen. 58 small objects a day. A search takes about 30 reads after a year, and two for a server that knows where it was. |
 
-A cut costs four more calls: two reads, a write and its reading back. Pointers are never deleted, since a gap would end the search early. If one is lost all the same, the listing covers for it.
+A cut costs four more calls: two reads, a write and its reading back. Pointers are never deleted, since a gap would end the search early. For one that is lost all the same, see below.
 Version 6 ignores them, so they need no finished upgrade. After a return to it they are only stale, and the later of the pointer and the listing wins.
 
 A restore could fall back by itself when the pointer shows that the damaged point never counted. But a pointer may lag, so it proves no such thing, and the refusal costs one more command.
 
+## A lost pointer
+
+At first the listing was to cover for that. But a deleted pointer ended the search early, and with a short listing too, a restore took a backup two minutes old for the newest. A damaged last pointer did the same.
+
+| Option | |
+| --- | --- |
+| Look some numbers past a gap | Misses the last pointer, which is the likeliest to be spoiled. |
+| Rewrite a pointer to say that another follows | A store that caps versions refuses just that write. |
+| Refuse whenever the latest cut is later than the backup | That is also so whenever points wait for segments, and it says nothing of single backups. |
+| A stub beside each pointer, which shows that its number was used | Chosen. The search passes a gap, and knows when the last is gone. A cut costs one more read. |
+
+With a bad last pointer a restore asks for `--backup`, unless the listed newest is the site's latest cut. A first search also starts from the highest pointer that is listed, since a rule that deletes old objects takes their stubs too.
+`TestALostPointerAndAShortListingPassNoOldBackupOffAsTheNewest` deletes each in turn.
+
 ## Left
 
-An archive that only version 6 wrote has no pointer. A restore from it goes by the listing, and says how far the site is known to have run.
+An archive that only version 6 wrote has no pointer, and looks like one that has lost them all, with their stubs. A restore from it goes by the listing, and says how far the site is known to have run.

@@ -291,7 +291,7 @@ func (c Catalog) findNewest(ctx context.Context) (string, *pb.BackupProgress, er
 		case len(bad) > 0:
 			return "", nil, fmt.Errorf("%w: %s; to use the one before, and lose what was saved since, give --backup %s", ErrNewestBad, strings.Join(bad, ", "), newest)
 		default:
-			return newest.String(), p, checkHeir(p, newest.String(), found.points)
+			return newest.String(), p, cmp.Or(checkHeir(p, newest.String(), found.points), c.checkNewestIsKnown(ctx, found, p))
 		}
 	}
 	if len(bad) > 0 {

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"slices"
@@ -115,6 +116,57 @@ func TestAListingThatEndsEarlyHidesNoBackup(t *testing.T) {
 		require.Zero(t, from.Summary.MissingSegments, "those that are only unlisted are there")
 		objects.locked(func() { objects.shown = nil })
 		require.Equal(t, []string{"late"}, y.found().notes(named("a")))
+	})
+}
+
+// Each case spoils some of an archive's pointers, of which it has several, while its listing of points ends early.
+func TestALostPointerAndAShortListingPassNoOldBackupOffAsTheNewest(t *testing.T) {
+	const folder = "yard/backups/test/newest"
+	inYard(t, func(t *testing.T, y *yard) {
+		objects := newVersioned()
+		objects.mostWrites = 5
+		catalog := y.withArchive(objects, true)
+		y.found()
+		time.Sleep(5 * time.Second)
+		objects.cutListings()
+		time.Sleep(2 * time.Minute)
+		y.Kill(y.Servers()...)
+		newest, _ := openNewest(t, catalog)
+		pointers := slices.DeleteFunc(archivetest.Names(t, objects.Store, folder), func(name string) bool { return strings.Contains(name, ".") })
+		require.Greater(t, len(pointers), 4)
+		last := fmt.Sprint(len(pointers) - 1)
+		without := func(names ...string) (putBack func()) {
+			kept := map[string][]byte{}
+			for _, name := range names {
+				kept[name], _ = objects.Get(t.Context(), folder+"/"+name, 0, 1<<10)
+				require.NoError(t, objects.Delete(t.Context(), folder+"/"+name))
+			}
+			return func() {
+				for name, data := range kept {
+					require.NoError(t, objects.Store.Put(t.Context(), folder+"/"+name, archive.Bytes(data)))
+				}
+			}
+		}
+		for _, name := range pointers {
+			putBack := without(name)
+			if name == last {
+				require.ErrorIs(t, verify(t.Context(), catalog, ""), backup.ErrNewestBad)
+			} else {
+				found, _ := openNewest(t, catalog)
+				require.Equal(t, newest, found, "without pointer %s", name)
+			}
+			putBack()
+		}
+
+		objects.locked(func() { objects.shown[folder+"/3"] = true })
+		putBack := without("0", "0.used", "1", "1.used")
+		found, _ := openNewest(t, catalog)
+		require.Equal(t, newest, found, "without the oldest")
+		putBack()
+
+		archivetest.Damage(t, objects.Store, folder+"/"+last)
+		require.ErrorContains(t, verify(t.Context(), catalog, ""), "--backup")
+		require.NoError(t, verify(t.Context(), catalog, newest))
 	})
 }
 

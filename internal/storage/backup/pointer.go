@@ -5,25 +5,36 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"strconv"
+	"strings"
 	"sync/atomic"
 
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 )
 
 // A listing may end early and call itself whole, so a pointer, which is read by its name, also gives the newest point.
 // A store may cap the versions of one object, so pointers are numbered from 0 with no gap, and the highest counts. None is deleted.
+// Someone else may delete one all the same. So each has a stub, which is written once and shows that its number was used.
 
 const (
 	// pointerWrites is half of the lowest cap that is known.
 	pointerWrites    = 500
 	mostPointerBytes = 256
+	// A stub is written with each of its pointer's first writes, in case some fail.
+	stubWrites = 3
+	stubSuffix = ".used"
 )
 
 type pointer struct {
 	number, writes int64
 	// newest is zero if there is no point, or the pointer is damaged.
 	newest point
+	// bad says that it is damaged, or that only its stub is left.
+	bad bool
 }
+
+func (c Catalog) stubName(number int64) string { return c.pointerName(number) + stubSuffix }
 
 func (c Catalog) pointerName(number int64) string { return c.folder(fmt.Sprint("newest/", number)) }
 
@@ -36,17 +47,25 @@ func decodePointer(number int64, data []byte) pointer {
 	p, name := pointer{number: number}, ""
 	_, _ = fmt.Sscanf(string(data), "%s %d", &name, &p.writes) // The comparison judges it.
 	if p.newest, _ = parsePoint(name); string(p.encode()) != string(data) {
-		return pointer{number: number}
+		return pointer{number: number, bad: true}
 	}
 	return p
 }
 
-// lastPointer searches by doubling and then halving, which takes two reads if it starts at the last. It returns an unwritten one if there is none.
+// lastPointer searches by doubling and then halving, which takes three reads if it starts at the last. It returns an unwritten one if there is none.
 func (c Catalog) lastPointer(ctx context.Context, hint *atomic.Int64) (last pointer, _ error) {
 	exists := func(number int64) (bool, error) {
 		data, err := c.Store.Get(ctx, c.pointerName(number), 0, mostPointerBytes)
 		if errors.Is(err, archive.ErrMissing) {
-			return false, nil
+			if _, err = c.Store.Get(ctx, c.stubName(number), 0, 1); errors.Is(err, archive.ErrMissing) {
+				return false, nil
+			}
+			// Its stub comes after a pointer, so one that was begun just now is there by now.
+			if err == nil {
+				if data, err = c.Store.Get(ctx, c.pointerName(number), 0, mostPointerBytes); errors.Is(err, archive.ErrMissing) {
+					err = nil
+				}
+			}
 		}
 		if err == nil {
 			last = decodePointer(number, data)
@@ -54,6 +73,9 @@ func (c Catalog) lastPointer(ctx context.Context, hint *atomic.Int64) (last poin
 		return err == nil, err
 	}
 	start := hint.Load()
+	if start == 0 {
+		start = c.highestListedPointer(ctx)
+	}
 	found, err := exists(start)
 	if err == nil && !found && start > 0 {
 		found, err = exists(0)
@@ -74,18 +96,35 @@ func (c Catalog) lastPointer(ctx context.Context, hint *atomic.Int64) (last poin
 	return last, err
 }
 
+// highestListedPointer lets a search begin beyond any that are gone with their stubs, as by a rule that deletes old objects.
+func (c Catalog) highestListedPointer(ctx context.Context) (highest int64) {
+	for object, err := range c.Store.List(ctx, c.folder("newest")) {
+		if err != nil {
+			break // The search can do without.
+		}
+		if number, err := strconv.ParseInt(strings.TrimSuffix(object.Name, stubSuffix), 10, 64); err == nil {
+			highest = max(highest, number)
+		}
+	}
+	return highest
+}
+
 // repoint writes the last pointer again, or the next if that one is worn or the store refuses it.
 func (c Catalog) repoint(ctx context.Context, last pointer, newest point) error {
 	put := func(p pointer) error {
-		return archive.PutBytes(ctx, c.Store, c.pointerName(p.number), p.encode())
+		err := archive.PutBytes(ctx, c.Store, c.pointerName(p.number), p.encode())
+		if err == nil && p.writes <= stubWrites {
+			_ = c.Store.Put(ctx, c.stubName(p.number), archive.Bytes([]byte{'\n'})) // The point counts without it.
+		}
+		return err
 	}
 	if last.writes < pointerWrites {
 		// One that was never written may not be there, and to pass it would leave a gap.
-		if err := put(pointer{last.number, last.writes + 1, newest}); err == nil || last == (pointer{}) || errors.Is(err, archive.ErrSilent) {
+		if err := put(pointer{number: last.number, writes: last.writes + 1, newest: newest}); err == nil || last == (pointer{}) || errors.Is(err, archive.ErrSilent) {
 			return err
 		}
 	}
-	return put(pointer{last.number + 1, 1, newest})
+	return put(pointer{number: last.number + 1, writes: 1, newest: newest})
 }
 
 // survey is what the listing and the pointer together say of a site's points.
@@ -105,6 +144,22 @@ func (s survey) checkListed() error {
 		return nil
 	}
 	return fmt.Errorf("%w, %s, and so perhaps others; if the bucket has versions, expire its delete markers", ErrUnlisted, s.pointer.newest)
+}
+
+// checkNewestIsKnown fails if only a listing says which point is the newest, though a pointer once did. The site's latest cut may bear it out.
+func (c Catalog) checkNewestIsKnown(ctx context.Context, s survey, newest *pb.BackupProgress) error {
+	if !s.pointer.bad {
+		return nil
+	}
+	latest, err := c.load(ctx, latestCut(newest.SiteId))
+	if err != nil && !archive.IsBad(err) {
+		return err
+	}
+	if err == nil && latest.Cut.GetTaken().AsTime().Equal(newest.Cut.GetTaken().AsTime()) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s, which names it, is missing or damaged, and a listing may leave it out; to use the newest that is listed, give --backup %s",
+		ErrNewestBad, c.pointerName(s.pointer.number), s.newest())
 }
 
 // survey reads the pointer first, so that a sound listing has its point or a later one.

@@ -13,7 +13,7 @@ import (
 func TestTheLastPointerIsFoundFromAnyHint(t *testing.T) {
 	s := newShelf(t)
 	for number := range int64(40) {
-		last := pointer{number, 1, point{s.now.Add(time.Duration(number) * time.Second), series{true, 1, 7}}}
+		last := pointer{number: number, writes: 1, newest: point{s.now.Add(time.Duration(number) * time.Second), series{true, 1, 7}}}
 		require.NoError(t, s.Put(t.Context(), s.catalog().pointerName(number), archive.Bytes(last.encode())))
 		for start := range number + 3 {
 			s.hint.Store(start)
@@ -37,10 +37,10 @@ func TestAWornPointerGivesWayToTheNext(t *testing.T) {
 }
 
 func TestADamagedPointerNamesNoPoint(t *testing.T) {
-	sound := pointer{3, 1, point{time.Unix(1e9, 0).UTC(), series{true, 1, 7}}}.encode()
+	sound := pointer{number: 3, writes: 1, newest: point{time.Unix(1e9, 0).UTC(), series{true, 1, 7}}}.encode()
 	for i := range sound {
 		sound[i] ^= 1
-		require.Equal(t, pointer{number: 3}, decodePointer(3, sound))
+		require.Equal(t, pointer{number: 3, bad: true}, decodePointer(3, sound))
 		sound[i] ^= 1
 	}
 }
