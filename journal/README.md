@@ -137,6 +137,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Abandonment](pending-work-after-an-abandonment.md): why pending work becomes an echo.
 - [One record of a loss](one-record-of-a-loss.md): keys, dates and lost files wait for an operator's word.
 - [Epochs after a loss](epochs-after-a-loss.md): why they go on from the clock.
+- [Timelines](timelines.md): how a backup or another site shows that every disk has gone back.
 
 ## Versions
 

@@ -23,6 +23,6 @@ I first meant to store "emptied" in the log, as for a lost one. But then an oper
 **Images.** Those show nothing, but the continuous backup may have come further. Each new keeper of it now asks the shards how far they are, after it has loaded the last point, and halts the site if one is behind that.
 It compares counts of steps. Indexes of the log, which I tried first, are soon made up by elections and comparisons. It does not hold up the start, since a site must come back while its archive is down. So the site saves for a moment before it halts, and one that has already made up the gap is not noticed.
 The halt leaves a mark on each disk ([at first in the archive](bugs/old-disks-passed-the-backups-check.md)), or an operator who has chosen the old disks could never start them: `backup.TestASiteWhoseDisksAreBehindItsContinuousBackupHalts`.
-Another site may also know of later steps, by the messages that it has had. I did not build that check: a receiver cannot tell a new message at a used position from a repeat, so each parcel would have to carry its journal's hash.
+Another site may also know of later steps, by the messages that it has had. [Timelines](timelines.md) later added that check, and closed the gaps in this one.
 
 **Left.** Images of a site with no continuous backup. `node.TestASiteOfThreeTakesTwoOldImagesForAPowerCut` demands that such a site goes on, keeps all that the images have, and refuses a cursor from the lost step.

@@ -128,7 +128,7 @@ func (n *lifetime) deliver(parcels *pb.Parcels, done func(*pb.Result)) {
 		return
 	}
 	if via != n {
-		done = via.untilClosed(done)
+		done = via.untilClosed(n.labelMoments(parcels, via, shard, done))
 	}
 	via.router.Submit(shard, &pb.Command{Command: &pb.Command_Deliver{Deliver: parcels}}, done)
 }

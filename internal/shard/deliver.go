@@ -55,6 +55,10 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 			return refuse(full)
 		}
 		taken = taken[:count]
+		if q.abroad() && front.FromMoment != nil && m.follows(tenuresAreListed) {
+			m.noteSeen(SiteOf(q.from), front.FromMoment)
+			receipt.ToMoment = m.tenure.moment(m.clock, m.reachedUnixMS)
+		}
 	}
 	last := taken[len(taken)-1]
 	receipt.Position, receipt.Index = last.Position, last.Index

@@ -218,6 +218,8 @@ const (
 	lossesAreRecorded rule = version.RecordsLosses
 	// A cancel in an unproven step is withdrawn, if the lost steps may have made it untrue.
 	unprovenCancelsAreWithdrawn rule = 7
+	// A shard lists its leaders' tenures, and keeps the moments that it has seen of other sites.
+	tenuresAreListed rule = version.NotesOrigins
 )
 
 // Snapshots and comparisons.

@@ -17,7 +17,7 @@ const (
 	trailTable    table = 'J' // → the sum of all writes since format 4
 	upgradedTable table = 'B' // →, if the shard had subjects before format 4
 	segmentTable  table = 'S' // → the number of the last sealed entry; and ordinal → Segment
-	restoreTable  table = 'F' // → the latest Restoration; 'a' → AbandonedRow; 'k' → the forcings after which keys were claimed again; 'l' → LossRow
+	restoreTable  table = 'F' // → the latest Restoration; 'a' → AbandonedRow; 'k' → the forcings after which keys were claimed again; 'l' → LossRow; 't' → the latest tenures; 'g' → the time up to which missing steps are given up
 
 	liveRunTable    table = 'L' // run → RunRow
 	endedRunTable   table = 'E' // run → RunRow
@@ -77,6 +77,7 @@ const (
 	parcelTable table = 'x' // subject, destination, position, index → Parcel
 
 	siteTable   table = 'U' // site → SiteRow
+	seenTable   table = '(' // another site, its shard → Moments
 	keptTable   table = 'X' // another site, number → Parcels that it has taken
 	unkeptTable table = 'G' // subject, receiver → UnkeptRow
 	unreadTable table = 'Q' // another site, subject whose journal the search could not read →

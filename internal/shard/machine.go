@@ -114,7 +114,8 @@ type common struct {
 // It judges commands, and has its parts carry them out. A part calls only those above it here, and never the machine.
 type Machine struct {
 	common
-	rules uint32
+	rules  uint32
+	tenure tenure
 
 	alarms      alarmIndex
 	retries     retryIndex
@@ -136,6 +137,7 @@ func Open(tables Reader) (*Machine, error) {
 		m.assemble(newView(tables))
 		m.loadRules()
 		m.loadReached()
+		m.loadTenure()
 		m.loadTrail()
 		m.loadArchived()
 		m.runs.loadRuns()
@@ -247,6 +249,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 	m.commitments.beginBatch(cacheBytes / 4)
 	earlierRules := m.rules
 	m.adoptRules(batch.GetFormat())
+	m.noteTenure(batch)
 	m.advanceClock(batch.GetClockMs())
 	if outage := batch.GetOutageMs(); outage > 0 {
 		m.put(outageTable.key(), encodeNumber(outage))
@@ -349,6 +352,9 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 	case *pb.Command_ArchiveMarked:
 		m.put(markKey(c.ArchiveMarked), encodeNumber(1))
 		m.memo.loss = m.readLoss()
+		return nil
+	case *pb.Command_GivenUpUnixMs:
+		m.giveUp(c.GivenUpUnixMs)
 		return nil
 	case *pb.Command_LossRuling:
 		return refuse(m.recovery.ruleOnLoss(c.LossRuling))

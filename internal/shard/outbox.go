@@ -225,6 +225,9 @@ func (v *view) front(q queue, ends span) *pb.Parcels {
 	} else {
 		front = v.envelope(q)
 	}
+	if q.abroad() {
+		front.FromMoment = v.moment()
+	}
 	room := page{items: frontItems, bytes: frontBytes}
 	v.parcels(q, ends, func(parcel *pb.Parcel) bool {
 		if front.GetToForcings() == 0 {
@@ -262,6 +265,7 @@ func (ob *outboxStore) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	ob.dropParcels(h, q, ends, taken, next)
 	if d.ToEra != 0 {
 		ob.keepDelivery(q, taken)
+		ob.noteSeen(SiteOf(q.to), d.ToMoment)
 	} else if q.kind == toSubject && !q.abroad() && ob.follows(journalsFillGaps) {
 		ob.noteUnkept(q, taken, site)
 	}

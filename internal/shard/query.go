@@ -90,6 +90,10 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 		return v.listCommitments(q.Commitments)
 	case *pb.Query_UsedKeys:
 		return v.usedKeys(q.UsedKeys.GetKeys())
+	case *pb.Query_Timeline:
+		return v.timeline()
+	case *pb.Query_Seen:
+		return v.seenOf(q.Seen)
 	case *pb.Query_Loss:
 		return v.describeLoss()
 	case *pb.Query_Subjects:

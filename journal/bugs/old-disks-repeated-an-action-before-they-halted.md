@@ -9,7 +9,7 @@
 **Fix.** Each server reads the latest cut as it starts, which is one object. A leader whose log is short of that saves nothing for 10 s, which leaves the check its time and its evidence. The hold itself halts nothing, so a mistake in it costs only those seconds.
 
 **Cost.** One read for each start, and one atomic load for each proposal. While the archive hangs, a server saves nothing as leader in its first second. An operator who chooses the old disks waits 10 s.
-An archive that is slower than those bounds leaves the race as it was, and a held shard still answers reads from its old state.
+An archive that is slower than those bounds leaves the race as it was, and a held shard still answers reads from its old state. [Timelines](../timelines.md) replaced this hold.
 
 **Test.** `TestOldDisksRepeatNoActionBeforeTheyHalt`, `TestASiteStartsWhileItsArchiveHangs`.
 

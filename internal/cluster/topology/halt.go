@@ -20,7 +20,7 @@ import (
 const (
 	// haltFile says why a server may not go on. Only an operator removes it.
 	haltFile = "halted"
-	// wentBackFile has the last evidence for which this disk halted as gone back. It outlasts haltFile, and other old disks lack it.
+	// wentBackFile has the time at which this disk last halted as gone back. It outlasts haltFile, and other old disks lack it.
 	wentBackFile = "went-back"
 	// tellTime bounds the wait for the others to have heard.
 	tellTime = time.Second
@@ -49,14 +49,18 @@ func (k *Keeper) checkHistory(ctx context.Context, m *pb.SiteMap, view *membersh
 }
 
 // WentBack halts every server that is heard, since something outside the site knows of steps that it has lost.
-// It returns false if this disk has halted for that already, since an operator who starts it again has chosen it.
-func (k *Keeper) WentBack(evidence string) bool {
-	if overruled, _ := k.cfg.Folder.Read(wentBackFile); string(overruled) == evidence {
+// It returns false if those are from before this disk last halted so, since an operator who starts it again has chosen it.
+func (k *Keeper) WentBack(evidence string, at time.Time) bool {
+	if !at.After(k.givenUp) {
 		return false
 	}
-	k.hearOfStranger(k.cfg.Roster.Name(), pb.Encode(&pb.Stranger{WentBack: evidence}))
+	until := max(time.Now().UnixMilli(), at.UnixMilli()+1)
+	k.hearOfStranger(k.cfg.Roster.Name(), pb.Encode(&pb.Stranger{WentBack: evidence, WentBackUnixMs: until}))
 	return true
 }
+
+// GivenUp is the time up to which an operator has chosen to do without what this disk lacks, or zero.
+func (k *Keeper) GivenUp() time.Time { return k.givenUp }
 
 // whyGiveWay returns "" if this server need not.
 func (k *Keeper) whyGiveWay(m *pb.SiteMap, name string, other *pb.Presence) string {
@@ -105,7 +109,7 @@ func (k *Keeper) halt(ctx context.Context, by *pb.Stranger, reason string) error
 	}
 	err := k.cfg.Folder.Write(haltFile, []byte(reason))
 	if err == nil && by.WentBack != "" {
-		err = k.cfg.Folder.Write(wentBackFile, []byte(by.WentBack))
+		err = k.cfg.Folder.Write(wentBackFile, time.UnixMilli(by.WentBackUnixMs).UTC().AppendFormat(nil, time.RFC3339Nano))
 	}
 	ctx, cancel := context.WithTimeout(ctx, tellTime)
 	defer cancel()
@@ -129,6 +133,8 @@ func (k *Keeper) halted(reason string) error {
 }
 
 func (k *Keeper) checkHalted() error {
+	noted, _ := k.cfg.Folder.Read(wentBackFile)
+	k.givenUp, _ = time.Parse(time.RFC3339Nano, string(noted)) // Without it the site halts again.
 	reason, err := k.cfg.Folder.Read(haltFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -91,6 +91,7 @@ type Keeper struct {
 
 	// halting is set from the verdict against this history until the exit.
 	halting atomic.Bool
+	givenUp time.Time
 
 	// noting is held while a list of abandonments is stored.
 	noting syncx.Lock

@@ -608,7 +608,8 @@ type ShardReport struct {
 	// The name of the last of those segments, which tells them from those of another history.
 	LastSegment string `protobuf:"bytes,410,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
 	// The sum of all that the replica had written at the index, or 0 before batch format 4.
-	Trail         uint64 `protobuf:"fixed64,420,opt,name=trail,proto3" json:"trail,omitempty"`
+	Trail         uint64  `protobuf:"fixed64,420,opt,name=trail,proto3" json:"trail,omitempty"`
+	Moment        *Moment `protobuf:"bytes,172,opt,name=moment,proto3" json:"moment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +684,13 @@ func (x *ShardReport) GetTrail() uint64 {
 		return x.Trail
 	}
 	return 0
+}
+
+func (x *ShardReport) GetMoment() *Moment {
+	if x != nil {
+		return x.Moment
+	}
+	return nil
 }
 
 // SegmentPart is a part of the file of a sealed segment.
@@ -1477,7 +1485,7 @@ var File_tessel_cluster_backup_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xf1\x02\n" +
+	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dtessel/cluster/timeline.proto\x1a\x15tessel/v1/since.proto\"\xf1\x02\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -1512,14 +1520,15 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\abatches\x18\x01 \x03(\fR\abatches\"l\n" +
 	"\x03Cut\x120\n" +
 	"\x05taken\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x123\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\"\xb0\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\"\xe7\x01\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x1a\n" +
 	"\bsegments\x18\x03 \x01(\x04R\bsegments\x12\x1a\n" +
 	"\barchived\x18\x04 \x01(\x04R\barchived\x12\"\n" +
 	"\flast_segment\x18\x9a\x03 \x01(\tR\vlastSegment\x12\x15\n" +
-	"\x05trail\x18\xa4\x03 \x01(\x06R\x05trail\"\x88\x01\n" +
+	"\x05trail\x18\xa4\x03 \x01(\x06R\x05trail\x125\n" +
+	"\x06moment\x18\xac\x01 \x01(\v2\x16.tessel.cluster.MomentB\x04\xf8\xf3(\aR\x06moment\"\x88\x01\n" +
 	"\vSegmentPart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
@@ -1644,6 +1653,7 @@ var file_tessel_cluster_backup_proto_goTypes = []any{
 	(*BackupOrder)(nil),           // 14: tessel.cluster.BackupOrder
 	(*BackupReport)(nil),          // 15: tessel.cluster.BackupReport
 	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*Moment)(nil),                // 17: tessel.cluster.Moment
 }
 var file_tessel_cluster_backup_proto_depIdxs = []int32{
 	16, // 0: tessel.cluster.Manifest.taken:type_name -> google.protobuf.Timestamp
@@ -1656,23 +1666,24 @@ var file_tessel_cluster_backup_proto_depIdxs = []int32{
 	11, // 7: tessel.cluster.LogPart.through:type_name -> tessel.cluster.CopyMark
 	16, // 8: tessel.cluster.Cut.taken:type_name -> google.protobuf.Timestamp
 	7,  // 9: tessel.cluster.Cut.shards:type_name -> tessel.cluster.ShardReport
-	11, // 10: tessel.cluster.BackupProgress.marks:type_name -> tessel.cluster.CopyMark
-	6,  // 11: tessel.cluster.BackupProgress.cut:type_name -> tessel.cluster.Cut
-	10, // 12: tessel.cluster.BackupProgress.parts:type_name -> tessel.cluster.BackupPart
-	16, // 13: tessel.cluster.BackupSummary.taken:type_name -> google.protobuf.Timestamp
-	16, // 14: tessel.cluster.BackupSummary.known_until:type_name -> google.protobuf.Timestamp
-	16, // 15: tessel.cluster.BackupSummary.lost_after:type_name -> google.protobuf.Timestamp
-	12, // 16: tessel.cluster.BackupList.backups:type_name -> tessel.cluster.BackupSummary
-	0,  // 17: tessel.cluster.BackupOrder.stage:type_name -> tessel.cluster.BackupOrder.Stage
-	11, // 18: tessel.cluster.BackupOrder.after:type_name -> tessel.cluster.CopyMark
-	7,  // 19: tessel.cluster.BackupReport.shards:type_name -> tessel.cluster.ShardReport
-	11, // 20: tessel.cluster.BackupReport.mark:type_name -> tessel.cluster.CopyMark
-	4,  // 21: tessel.cluster.BackupReport.log:type_name -> tessel.cluster.LogPart
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 10: tessel.cluster.ShardReport.moment:type_name -> tessel.cluster.Moment
+	11, // 11: tessel.cluster.BackupProgress.marks:type_name -> tessel.cluster.CopyMark
+	6,  // 12: tessel.cluster.BackupProgress.cut:type_name -> tessel.cluster.Cut
+	10, // 13: tessel.cluster.BackupProgress.parts:type_name -> tessel.cluster.BackupPart
+	16, // 14: tessel.cluster.BackupSummary.taken:type_name -> google.protobuf.Timestamp
+	16, // 15: tessel.cluster.BackupSummary.known_until:type_name -> google.protobuf.Timestamp
+	16, // 16: tessel.cluster.BackupSummary.lost_after:type_name -> google.protobuf.Timestamp
+	12, // 17: tessel.cluster.BackupList.backups:type_name -> tessel.cluster.BackupSummary
+	0,  // 18: tessel.cluster.BackupOrder.stage:type_name -> tessel.cluster.BackupOrder.Stage
+	11, // 19: tessel.cluster.BackupOrder.after:type_name -> tessel.cluster.CopyMark
+	7,  // 20: tessel.cluster.BackupReport.shards:type_name -> tessel.cluster.ShardReport
+	11, // 21: tessel.cluster.BackupReport.mark:type_name -> tessel.cluster.CopyMark
+	4,  // 22: tessel.cluster.BackupReport.log:type_name -> tessel.cluster.LogPart
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_backup_proto_init() }
@@ -1680,6 +1691,7 @@ func file_tessel_cluster_backup_proto_init() {
 	if File_tessel_cluster_backup_proto != nil {
 		return
 	}
+	file_tessel_cluster_timeline_proto_init()
 	file_tessel_cluster_backup_proto_msgTypes[1].OneofWrappers = []any{
 		(*BackupRecord_State)(nil),
 		(*BackupRecord_Log)(nil),

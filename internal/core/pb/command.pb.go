@@ -479,6 +479,7 @@ type Command struct {
 	//	*Command_Trial
 	//	*Command_KindChanges
 	//	*Command_FireTimer
+	//	*Command_GivenUpUnixMs
 	//	*Command_Archived
 	//	*Command_Sending
 	//	*Command_KeyStep
@@ -709,6 +710,15 @@ func (x *Command) GetFireTimer() *FireTimer {
 	return nil
 }
 
+func (x *Command) GetGivenUpUnixMs() int64 {
+	if x != nil {
+		if x, ok := x.Command.(*Command_GivenUpUnixMs); ok {
+			return x.GivenUpUnixMs
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetArchived() uint64 {
 	if x != nil {
 		if x, ok := x.Command.(*Command_Archived); ok {
@@ -871,6 +881,11 @@ type Command_FireTimer struct {
 	FireTimer *FireTimer `protobuf:"bytes,40,opt,name=fire_timer,json=fireTimer,proto3,oneof"`
 }
 
+type Command_GivenUpUnixMs struct {
+	// As in Timeline.
+	GivenUpUnixMs int64 `protobuf:"varint,172,opt,name=given_up_unix_ms,json=givenUpUnixMs,proto3,oneof"`
+}
+
 type Command_Archived struct {
 	// This many of the shard's first segments were read back from the archive, and found sound.
 	Archived uint64 `protobuf:"varint,170,opt,name=archived,proto3,oneof"`
@@ -947,6 +962,8 @@ func (*Command_Trial) isCommand_Command() {}
 func (*Command_KindChanges) isCommand_Command() {}
 
 func (*Command_FireTimer) isCommand_Command() {}
+
+func (*Command_GivenUpUnixMs) isCommand_Command() {}
 
 func (*Command_Archived) isCommand_Command() {}
 
@@ -2170,7 +2187,9 @@ type Parcels struct {
 	// For a subject: the forcings that the sender believes its shard to have had. A shard with any others takes nothing.
 	ToForcings *uint64 `protobuf:"varint,430,opt,name=to_forcings,json=toForcings,proto3,oneof" json:"to_forcings,omitempty"`
 	// For a subject: where the sender's journal went on after each forced recovery.
-	FromCuts      []*Parcel `protobuf:"bytes,431,rep,name=from_cuts,json=fromCuts,proto3" json:"from_cuts,omitempty"`
+	FromCuts []*Parcel `protobuf:"bytes,431,rep,name=from_cuts,json=fromCuts,proto3" json:"from_cuts,omitempty"`
+	// To another site: how far the shard that sends has come.
+	FromMoment    *Moment `protobuf:"bytes,172,opt,name=from_moment,json=fromMoment,proto3" json:"from_moment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2289,6 +2308,13 @@ func (x *Parcels) GetToForcings() uint64 {
 func (x *Parcels) GetFromCuts() []*Parcel {
 	if x != nil {
 		return x.FromCuts
+	}
+	return nil
+}
+
+func (x *Parcels) GetFromMoment() *Moment {
+	if x != nil {
+		return x.FromMoment
 	}
 	return nil
 }
@@ -2852,7 +2878,9 @@ type Delivered struct {
 	// The parcels' to_era.
 	ToEra uint64 `protobuf:"varint,170,opt,name=to_era,json=toEra,proto3" json:"to_era,omitempty"`
 	// The parcels' to_forcings.
-	ToForcings    *uint64 `protobuf:"varint,430,opt,name=to_forcings,json=toForcings,proto3,oneof" json:"to_forcings,omitempty"`
+	ToForcings *uint64 `protobuf:"varint,430,opt,name=to_forcings,json=toForcings,proto3,oneof" json:"to_forcings,omitempty"`
+	// If they had a from_moment: how far the shard that took them has come.
+	ToMoment      *Moment `protobuf:"bytes,172,opt,name=to_moment,json=toMoment,proto3" json:"to_moment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2952,6 +2980,13 @@ func (x *Delivered) GetToForcings() uint64 {
 		return *x.ToForcings
 	}
 	return 0
+}
+
+func (x *Delivered) GetToMoment() *Moment {
+	if x != nil {
+		return x.ToMoment
+	}
+	return nil
 }
 
 type isDelivered_Destination interface {
@@ -3657,7 +3692,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x19tessel/cluster/jobs.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\x88\x06\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x19tessel/cluster/jobs.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x1dtessel/cluster/timeline.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\x88\x06\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -3695,7 +3730,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xd9\f\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\x8b\r\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3717,7 +3752,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trial\x12G\n" +
 	"\fkind_changes\x18\x89\x01 \x01(\v2\x1b.tessel.cluster.KindChangesB\x04\xf8\xf3(\aH\x00R\vkindChanges\x12:\n" +
 	"\n" +
-	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimer\x12\x1d\n" +
+	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimer\x120\n" +
+	"\x10given_up_unix_ms\x18\xac\x01 \x01(\x03B\x04\xf8\xf3(\aH\x00R\rgivenUpUnixMs\x12\x1d\n" +
 	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
 	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asending\x12;\n" +
 	"\bkey_step\x18\xa1\x01 \x01(\v2\x17.tessel.cluster.KeyStepB\x04\xf8\xf3(\x05H\x00R\akeyStep\x12.\n" +
@@ -3832,7 +3868,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\aunnamed\x18\t \x01(\x06R\aunnamed\x120\n" +
 	"\x04seen\x18\xf0\x01 \x01(\v2\x1b.tessel.cluster.WhereaboutsR\x04seen\x12 \n" +
 	"\vsilent_runs\x18\xf1\x01 \x03(\x06R\n" +
-	"silentRuns\"\xa9\x03\n" +
+	"silentRuns\"\xe9\x03\n" +
 	"\aParcels\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
@@ -3846,7 +3882,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordR\x06holder\x12%\n" +
 	"\vto_forcings\x18\xae\x03 \x01(\x04H\x01R\n" +
 	"toForcings\x88\x01\x01\x124\n" +
-	"\tfrom_cuts\x18\xaf\x03 \x03(\v2\x16.tessel.cluster.ParcelR\bfromCutsB\r\n" +
+	"\tfrom_cuts\x18\xaf\x03 \x03(\v2\x16.tessel.cluster.ParcelR\bfromCuts\x12>\n" +
+	"\vfrom_moment\x18\xac\x01 \x01(\v2\x16.tessel.cluster.MomentB\x04\xf8\xf3(\aR\n" +
+	"fromMomentB\r\n" +
 	"\vdestinationB\x0e\n" +
 	"\f_to_forcings\"`\n" +
 	"\x06Claims\x12\x12\n" +
@@ -3891,7 +3929,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\aresumed\x18\xaf\x03 \x01(\bR\aresumed\x12-\n" +
 	"\x0fwritten_unix_ms\x18\xb0\x03 \x01(\x03B\x04\xf8\xf3(\x05R\rwrittenUnixMs\x12.\n" +
 	"\x0fsettles_soundly\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0esettlesSoundlyB\t\n" +
-	"\acontent\"\x88\x02\n" +
+	"\acontent\"\xc4\x02\n" +
 	"\tDelivered\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
@@ -3901,7 +3939,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdicts\x12\x16\n" +
 	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEra\x12%\n" +
 	"\vto_forcings\x18\xae\x03 \x01(\x04H\x01R\n" +
-	"toForcings\x88\x01\x01B\r\n" +
+	"toForcings\x88\x01\x01\x12:\n" +
+	"\tto_moment\x18\xac\x01 \x01(\v2\x16.tessel.cluster.MomentB\x04\xf8\xf3(\aR\btoMomentB\r\n" +
 	"\vdestinationB\x0e\n" +
 	"\f_to_forcings\"\xd8\t\n" +
 	"\x06Result\x121\n" +
@@ -4046,13 +4085,14 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*tesselv1.Retirement)(nil),              // 50: tessel.v1.Retirement
 	(*tesselv1.Host)(nil),                    // 51: tessel.v1.Host
 	(*tesselv1.FiredTimer)(nil),              // 52: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),                 // 53: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),              // 54: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),                 // 55: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),           // 56: tessel.v1.DecisionToken
-	(*tesselv1.OvertakenRuling)(nil),         // 57: tessel.v1.OvertakenRuling
-	(*tesselv1.DiscardMessagesResponse)(nil), // 58: tessel.v1.DiscardMessagesResponse
-	(*tesselv1.DiscardMessagesRequest)(nil),  // 59: tessel.v1.DiscardMessagesRequest
+	(*Moment)(nil),                           // 53: tessel.cluster.Moment
+	(*tesselv1.Message)(nil),                 // 54: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),              // 55: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),                 // 56: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),           // 57: tessel.v1.DecisionToken
+	(*tesselv1.OvertakenRuling)(nil),         // 58: tessel.v1.OvertakenRuling
+	(*tesselv1.DiscardMessagesResponse)(nil), // 59: tessel.v1.DiscardMessagesResponse
+	(*tesselv1.DiscardMessagesRequest)(nil),  // 60: tessel.v1.DiscardMessagesRequest
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
 	33, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
@@ -4107,31 +4147,33 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	23, // 49: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
 	22, // 50: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
 	25, // 51: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
-	21, // 52: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	25, // 53: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	53, // 54: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	54, // 55: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 56: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	45, // 57: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	55, // 58: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	26, // 59: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	21, // 60: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	56, // 61: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	35, // 62: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	24, // 63: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	57, // 64: tessel.cluster.Result.unrecorded_rulings:type_name -> tessel.v1.OvertakenRuling
-	58, // 65: tessel.cluster.Result.discarded:type_name -> tessel.v1.DiscardMessagesResponse
-	29, // 66: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	30, // 67: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	31, // 68: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	25, // 69: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	59, // 70: tessel.cluster.DiscardMessages.request:type_name -> tessel.v1.DiscardMessagesRequest
-	14, // 71: tessel.cluster.DiscardMessages.validity:type_name -> tessel.cluster.Validity
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	53, // 52: tessel.cluster.Parcels.from_moment:type_name -> tessel.cluster.Moment
+	21, // 53: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	25, // 54: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	54, // 55: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	55, // 56: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	53, // 57: tessel.cluster.Delivered.to_moment:type_name -> tessel.cluster.Moment
+	0,  // 58: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	45, // 59: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	56, // 60: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	26, // 61: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	21, // 62: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	57, // 63: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	35, // 64: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	24, // 65: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	58, // 66: tessel.cluster.Result.unrecorded_rulings:type_name -> tessel.v1.OvertakenRuling
+	59, // 67: tessel.cluster.Result.discarded:type_name -> tessel.v1.DiscardMessagesResponse
+	29, // 68: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	30, // 69: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	31, // 70: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	25, // 71: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	60, // 72: tessel.cluster.DiscardMessages.request:type_name -> tessel.v1.DiscardMessagesRequest
+	14, // 73: tessel.cluster.DiscardMessages.validity:type_name -> tessel.cluster.Validity
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -4145,6 +4187,7 @@ func file_tessel_cluster_command_proto_init() {
 	file_tessel_cluster_loss_proto_init()
 	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_site_proto_init()
+	file_tessel_cluster_timeline_proto_init()
 	file_tessel_cluster_command_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tessel_cluster_command_proto_msgTypes[3].OneofWrappers = []any{
 		(*Command_Step)(nil),
@@ -4167,6 +4210,7 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Trial)(nil),
 		(*Command_KindChanges)(nil),
 		(*Command_FireTimer)(nil),
+		(*Command_GivenUpUnixMs)(nil),
 		(*Command_Archived)(nil),
 		(*Command_Sending)(nil),
 		(*Command_KeyStep)(nil),

@@ -341,6 +341,15 @@ func (m *Command_FireTimer) CloneVT() isCommand_Command {
 	return r
 }
 
+func (m *Command_GivenUpUnixMs) CloneVT() isCommand_Command {
+	if m == nil {
+		return (*Command_GivenUpUnixMs)(nil)
+	}
+	r := new(Command_GivenUpUnixMs)
+	r.GivenUpUnixMs = m.GivenUpUnixMs
+	return r
+}
+
 func (m *Command_Archived) CloneVT() isCommand_Command {
 	if m == nil {
 		return (*Command_Archived)(nil)
@@ -826,6 +835,7 @@ func (m *Parcels) CloneVT() *Parcels {
 	r.FromFloor = m.FromFloor
 	r.Gap = m.Gap
 	r.Holder = m.Holder.CloneVT()
+	r.FromMoment = m.FromMoment.CloneVT()
 	if m.Destination != nil {
 		r.Destination = m.Destination.(interface{ CloneVT() isParcels_Destination }).CloneVT()
 	}
@@ -1070,6 +1080,7 @@ func (m *Delivered) CloneVT() *Delivered {
 	r.Position = m.Position
 	r.Index = m.Index
 	r.ToEra = m.ToEra
+	r.ToMoment = m.ToMoment.CloneVT()
 	if m.Destination != nil {
 		r.Destination = m.Destination.(interface {
 			CloneVT() isDelivered_Destination
@@ -2350,6 +2361,20 @@ func (m *Command_Sending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xda
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_GivenUpUnixMs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_GivenUpUnixMs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GivenUpUnixMs))
+	i--
+	dAtA[i] = 0xa
+	i--
+	dAtA[i] = 0xe0
 	return len(dAtA) - i, nil
 }
 func (m *Command_ArchiveMarked) MarshalToVT(dAtA []byte) (int, error) {
@@ -3720,6 +3745,18 @@ func (m *Parcels) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.FromMoment != nil {
+		size, err := m.FromMoment.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.ToEra != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToEra))
 		i--
@@ -4312,6 +4349,18 @@ func (m *Delivered) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1a
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ToMoment != nil {
+		size, err := m.ToMoment.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.ToEra != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToEra))
@@ -5679,6 +5728,15 @@ func (m *Command_Sending) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_GivenUpUnixMs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.GivenUpUnixMs))
+	return n
+}
 func (m *Command_ArchiveMarked) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6219,6 +6277,10 @@ func (m *Parcels) SizeVT() (n int) {
 	if m.ToEra != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ToEra))
 	}
+	if m.FromMoment != nil {
+		l = m.FromMoment.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Holder != nil {
 		l = m.Holder.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6504,6 +6566,10 @@ func (m *Delivered) SizeVT() (n int) {
 	}
 	if m.ToEra != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ToEra))
+	}
+	if m.ToMoment != nil {
+		l = m.ToMoment.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ToForcings != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ToForcings))
@@ -8698,6 +8764,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Command = &Command_Sending{Sending: v}
 			}
 			iNdEx = postIndex
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUpUnixMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &Command_GivenUpUnixMs{GivenUpUnixMs: v}
 		case 240:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveMarked", wireType)
@@ -11862,6 +11948,42 @@ func (m *Parcels) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromMoment", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FromMoment == nil {
+				m.FromMoment = &Moment{}
+			}
+			if err := m.FromMoment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 200:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
@@ -13346,6 +13468,42 @@ func (m *Delivered) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToMoment", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ToMoment == nil {
+				m.ToMoment = &Moment{}
+			}
+			if err := m.ToMoment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 430:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ToForcings", wireType)
@@ -17200,6 +17358,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Command = &Command_Sending{Sending: v}
 			}
 			iNdEx = postIndex
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUpUnixMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &Command_GivenUpUnixMs{GivenUpUnixMs: v}
 		case 240:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveMarked", wireType)
@@ -20454,6 +20632,42 @@ func (m *Parcels) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromMoment", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FromMoment == nil {
+				m.FromMoment = &Moment{}
+			}
+			if err := m.FromMoment.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 200:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
@@ -21982,6 +22196,42 @@ func (m *Delivered) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToMoment", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ToMoment == nil {
+				m.ToMoment = &Moment{}
+			}
+			if err := m.ToMoment.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 430:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ToForcings", wireType)

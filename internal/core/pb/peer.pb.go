@@ -1318,9 +1318,11 @@ type Stranger struct {
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Presence *Presence              `protobuf:"bytes,2,opt,name=presence,proto3" json:"presence,omitempty"`
 	// In place of those: what shows that the disks of the whole site have gone back.
-	WentBack      string `protobuf:"bytes,3,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WentBack string `protobuf:"bytes,3,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	// With that: the missing steps are from before this time.
+	WentBackUnixMs int64 `protobuf:"varint,4,opt,name=went_back_unix_ms,json=wentBackUnixMs,proto3" json:"went_back_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Stranger) Reset() {
@@ -1372,6 +1374,13 @@ func (x *Stranger) GetWentBack() string {
 		return x.WentBack
 	}
 	return ""
+}
+
+func (x *Stranger) GetWentBackUnixMs() int64 {
+	if x != nil {
+		return x.WentBackUnixMs
+	}
+	return 0
 }
 
 // Abandonments has the rising times at which operators forced a site's groups to go on.
@@ -1847,11 +1856,12 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"takes_turn\x18\a \x01(\bR\ttakesTurn\x12\x1b\n" +
 	"\tends_turn\x18\b \x01(\bR\bendsTurn\x12'\n" +
 	"\fnothing_lost\x18\t \x01(\bB\x04\xf8\xf3(\x05R\vnothingLostJ\x04\b\n" +
-	"\x10\v\"}\n" +
+	"\x10\v\"\xae\x01\n" +
 	"\bStranger\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\bpresence\x18\x02 \x01(\v2\x18.tessel.cluster.PresenceR\bpresence\x12!\n" +
-	"\twent_back\x18\x03 \x01(\tB\x04\xf8\xf3(\aR\bwentBack:\x04\xf8\xf3(\x05\"'\n" +
+	"\twent_back\x18\x03 \x01(\tB\x04\xf8\xf3(\aR\bwentBack\x12/\n" +
+	"\x11went_back_unix_ms\x18\x04 \x01(\x03B\x04\xf8\xf3(\aR\x0ewentBackUnixMs:\x04\xf8\xf3(\x05\"'\n" +
 	"\fAbandonments\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"\xc6\x01\n" +
 	"\fRescueReport\x12\x14\n" +

@@ -490,6 +490,7 @@ func (m *Stranger) CloneVT() *Stranger {
 	r.Name = m.Name
 	r.Presence = m.Presence.CloneVT()
 	r.WentBack = m.WentBack
+	r.WentBackUnixMs = m.WentBackUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2143,6 +2144,11 @@ func (m *Stranger) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WentBackUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WentBackUnixMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.WentBack) > 0 {
 		i -= len(m.WentBack)
 		copy(dAtA[i:], m.WentBack)
@@ -3099,6 +3105,9 @@ func (m *Stranger) SizeVT() (n int) {
 	l = len(m.WentBack)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WentBackUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WentBackUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7565,6 +7574,25 @@ func (m *Stranger) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WentBack = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WentBackUnixMs", wireType)
+			}
+			m.WentBackUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WentBackUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12979,6 +13007,25 @@ func (m *Stranger) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WentBack = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WentBackUnixMs", wireType)
+			}
+			m.WentBackUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WentBackUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

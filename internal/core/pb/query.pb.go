@@ -45,6 +45,8 @@ type Query struct {
 	//	*Query_Holder
 	//	*Query_UsedKeys
 	//	*Query_Loss
+	//	*Query_Timeline
+	//	*Query_Seen
 	//	*Query_Parked
 	//	*Query_Run
 	//	*Query_AtWork
@@ -277,6 +279,24 @@ func (x *Query) GetLoss() *AskLoss {
 	return nil
 }
 
+func (x *Query) GetTimeline() bool {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Timeline); ok {
+			return x.Timeline
+		}
+	}
+	return false
+}
+
+func (x *Query) GetSeen() string {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Seen); ok {
+			return x.Seen
+		}
+	}
+	return ""
+}
+
 func (x *Query) GetParked() *tesselv1.ListParkedRequest {
 	if x != nil {
 		if x, ok := x.Query.(*Query_Parked); ok {
@@ -480,6 +500,15 @@ type Query_Loss struct {
 	Loss *AskLoss `protobuf:"bytes,430,opt,name=loss,proto3,oneof"`
 }
 
+type Query_Timeline struct {
+	Timeline bool `protobuf:"varint,172,opt,name=timeline,proto3,oneof"`
+}
+
+type Query_Seen struct {
+	// Names another site, and asks what this shard has seen of it.
+	Seen string `protobuf:"bytes,173,opt,name=seen,proto3,oneof"`
+}
+
 type Query_Parked struct {
 	// Lists this shard only.
 	Parked *tesselv1.ListParkedRequest `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
@@ -545,6 +574,10 @@ func (*Query_UsedKeys) isQuery_Query() {}
 
 func (*Query_Loss) isQuery_Query() {}
 
+func (*Query_Timeline) isQuery_Query() {}
+
+func (*Query_Seen) isQuery_Query() {}
+
 func (*Query_Parked) isQuery_Query() {}
 
 func (*Query_Run) isQuery_Query() {}
@@ -580,6 +613,8 @@ type Answer struct {
 	//	*Answer_Holder
 	//	*Answer_UsedKeys
 	//	*Answer_Loss
+	//	*Answer_Timeline
+	//	*Answer_Seen
 	//	*Answer_Parked
 	//	*Answer_Run
 	//	*Answer_AtWork
@@ -815,6 +850,24 @@ func (x *Answer) GetLoss() *tesselv1.Loss {
 	return nil
 }
 
+func (x *Answer) GetTimeline() *Timeline {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Timeline); ok {
+			return x.Timeline
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetSeen() *Moments {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Seen); ok {
+			return x.Seen
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetParked() *tesselv1.ParkedPage {
 	if x != nil {
 		if x, ok := x.Answer.(*Answer_Parked); ok {
@@ -1005,6 +1058,14 @@ type Answer_Loss struct {
 	Loss *tesselv1.Loss `protobuf:"bytes,430,opt,name=loss,proto3,oneof"`
 }
 
+type Answer_Timeline struct {
+	Timeline *Timeline `protobuf:"bytes,172,opt,name=timeline,proto3,oneof"`
+}
+
+type Answer_Seen struct {
+	Seen *Moments `protobuf:"bytes,173,opt,name=seen,proto3,oneof"`
+}
+
 type Answer_Parked struct {
 	Parked *tesselv1.ParkedPage `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
 }
@@ -1066,6 +1127,10 @@ func (*Answer_Holder) isAnswer_Answer() {}
 func (*Answer_UsedKeys) isAnswer_Answer() {}
 
 func (*Answer_Loss) isAnswer_Answer() {}
+
+func (*Answer_Timeline) isAnswer_Answer() {}
+
+func (*Answer_Seen) isAnswer_Answer() {}
 
 func (*Answer_Parked) isAnswer_Answer() {}
 
@@ -3101,7 +3166,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x19tessel/cluster/jobs.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\x91\r\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x19tessel/cluster/jobs.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x1dtessel/cluster/timeline.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\xd3\r\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -3122,7 +3187,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05needs\x18M \x01(\v2\x18.tessel.cluster.GetNeedsH\x00R\x05needs\x124\n" +
 	"\x06holder\x18\xc8\x01 \x01(\v2\x19.tessel.cluster.KeyHolderH\x00R\x06holder\x12E\n" +
 	"\tused_keys\x18\xca\x01 \x01(\v2\x1f.tessel.cluster.IdempotencyKeysB\x04\xf8\xf3(\x06H\x00R\busedKeys\x124\n" +
-	"\x04loss\x18\xae\x03 \x01(\v2\x17.tessel.cluster.AskLossB\x04\xf8\xf3(\aH\x00R\x04loss\x126\n" +
+	"\x04loss\x18\xae\x03 \x01(\v2\x17.tessel.cluster.AskLossB\x04\xf8\xf3(\aH\x00R\x04loss\x12#\n" +
+	"\btimeline\x18\xac\x01 \x01(\bB\x04\xf8\xf3(\aH\x00R\btimeline\x12\x1b\n" +
+	"\x04seen\x18\xad\x01 \x01(\tB\x04\xf8\xf3(\aH\x00R\x04seen\x126\n" +
 	"\x06parked\x187 \x01(\v2\x1c.tessel.v1.ListParkedRequestH\x00R\x06parked\x12\x12\n" +
 	"\x03run\x182 \x01(\x06H\x00R\x03run\x124\n" +
 	"\aat_work\x186 \x01(\v2\x19.tessel.cluster.AskAtWorkH\x00R\x06atWork\x12!\n" +
@@ -3140,7 +3207,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\fwithout_data\x18\x9e\x05 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\vwithoutData\x12)\n" +
 	"\rasks_if_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\vasksIfStale\x123\n" +
 	"\x10asks_about_dates\x18\xb3\x03 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\x0easksAboutDatesB\a\n" +
-	"\x05query\"\xb7\r\n" +
+	"\x05query\"\xac\x0e\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -3162,7 +3229,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05needs\x18M \x01(\v2\x15.tessel.cluster.NeedsH\x00R\x05needs\x125\n" +
 	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordH\x00R\x06holder\x12E\n" +
 	"\tused_keys\x18\xca\x01 \x01(\v2\x1f.tessel.cluster.IdempotencyKeysB\x04\xf8\xf3(\x06H\x00R\busedKeys\x12,\n" +
-	"\x04loss\x18\xae\x03 \x01(\v2\x0f.tessel.v1.LossB\x04\xf8\xf3(\aH\x00R\x04loss\x12/\n" +
+	"\x04loss\x18\xae\x03 \x01(\v2\x0f.tessel.v1.LossB\x04\xf8\xf3(\aH\x00R\x04loss\x12=\n" +
+	"\btimeline\x18\xac\x01 \x01(\v2\x18.tessel.cluster.TimelineB\x04\xf8\xf3(\aH\x00R\btimeline\x124\n" +
+	"\x04seen\x18\xad\x01 \x01(\v2\x17.tessel.cluster.MomentsB\x04\xf8\xf3(\aH\x00R\x04seen\x12/\n" +
 	"\x06parked\x187 \x01(\v2\x15.tessel.v1.ParkedPageH\x00R\x06parked\x12'\n" +
 	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x12\x19\n" +
 	"\aat_work\x186 \x01(\bH\x00R\x06atWork\x128\n" +
@@ -3431,22 +3500,24 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*FeedPart)(nil),                        // 45: tessel.cluster.FeedPart
 	(*HolderWord)(nil),                      // 46: tessel.cluster.HolderWord
 	(*tesselv1.Loss)(nil),                   // 47: tessel.v1.Loss
-	(*tesselv1.ParkedPage)(nil),             // 48: tessel.v1.ParkedPage
-	(*tesselv1.SiteStatus)(nil),             // 49: tessel.v1.SiteStatus
-	(*tesselv1.SubjectState)(nil),           // 50: tessel.v1.SubjectState
-	(*Validity)(nil),                        // 51: tessel.cluster.Validity
-	(*tesselv1.Receipt)(nil),                // 52: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 53: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 54: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 55: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 56: tessel.v1.Host
-	(*Trial)(nil),                           // 57: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 58: tessel.v1.Form
-	(*KindChanges)(nil),                     // 59: tessel.cluster.KindChanges
-	(*LabelsRow)(nil),                       // 60: tessel.cluster.LabelsRow
-	(*tesselv1.InboxItem)(nil),              // 61: tessel.v1.InboxItem
-	(*KeyRules)(nil),                        // 62: tessel.cluster.KeyRules
-	(*tesselv1.RequestID)(nil),              // 63: tessel.v1.RequestID
+	(*Timeline)(nil),                        // 48: tessel.cluster.Timeline
+	(*Moments)(nil),                         // 49: tessel.cluster.Moments
+	(*tesselv1.ParkedPage)(nil),             // 50: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 51: tessel.v1.SiteStatus
+	(*tesselv1.SubjectState)(nil),           // 52: tessel.v1.SubjectState
+	(*Validity)(nil),                        // 53: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 54: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 55: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 56: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 57: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 58: tessel.v1.Host
+	(*Trial)(nil),                           // 59: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 60: tessel.v1.Form
+	(*KindChanges)(nil),                     // 61: tessel.cluster.KindChanges
+	(*LabelsRow)(nil),                       // 62: tessel.cluster.LabelsRow
+	(*tesselv1.InboxItem)(nil),              // 63: tessel.v1.InboxItem
+	(*KeyRules)(nil),                        // 64: tessel.cluster.KeyRules
+	(*tesselv1.RequestID)(nil),              // 65: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	26, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -3490,56 +3561,58 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	46, // 38: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
 	24, // 39: tessel.cluster.Answer.used_keys:type_name -> tessel.cluster.IdempotencyKeys
 	47, // 40: tessel.cluster.Answer.loss:type_name -> tessel.v1.Loss
-	48, // 41: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
-	6,  // 42: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	49, // 43: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	22, // 44: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
-	50, // 45: tessel.cluster.Answer.state:type_name -> tessel.v1.SubjectState
-	51, // 46: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
-	52, // 47: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	38, // 48: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	6,  // 49: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
-	5,  // 50: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	53, // 51: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	54, // 52: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	41, // 53: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	55, // 54: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 55: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	56, // 56: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
-	57, // 57: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	58, // 58: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	59, // 59: tessel.cluster.Image.kind_changes:type_name -> tessel.cluster.KindChanges
-	60, // 60: tessel.cluster.Image.labels:type_name -> tessel.cluster.LabelsRow
-	6,  // 61: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	56, // 62: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	61, // 63: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	6,  // 64: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
-	62, // 65: tessel.cluster.Standing.key_rules:type_name -> tessel.cluster.KeyRules
-	5,  // 66: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 67: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	41, // 68: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 69: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	6,  // 70: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	6,  // 71: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
-	58, // 72: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 73: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 74: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 75: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	25, // 76: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
-	23, // 77: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	63, // 78: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
-	63, // 79: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 80: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	19, // 81: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
-	63, // 82: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	52, // 83: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	29, // 84: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	41, // 85: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	48, // 41: tessel.cluster.Answer.timeline:type_name -> tessel.cluster.Timeline
+	49, // 42: tessel.cluster.Answer.seen:type_name -> tessel.cluster.Moments
+	50, // 43: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	6,  // 44: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	51, // 45: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	22, // 46: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
+	52, // 47: tessel.cluster.Answer.state:type_name -> tessel.v1.SubjectState
+	53, // 48: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	54, // 49: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	38, // 50: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	6,  // 51: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
+	5,  // 52: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	55, // 53: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	56, // 54: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	41, // 55: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	57, // 56: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 57: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	58, // 58: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
+	59, // 59: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	60, // 60: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	61, // 61: tessel.cluster.Image.kind_changes:type_name -> tessel.cluster.KindChanges
+	62, // 62: tessel.cluster.Image.labels:type_name -> tessel.cluster.LabelsRow
+	6,  // 63: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	58, // 64: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	63, // 65: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	6,  // 66: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
+	64, // 67: tessel.cluster.Standing.key_rules:type_name -> tessel.cluster.KeyRules
+	5,  // 68: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 69: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	41, // 70: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 71: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	6,  // 72: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
+	6,  // 73: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
+	60, // 74: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 75: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 76: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 77: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	25, // 78: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 79: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	65, // 80: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
+	65, // 81: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 82: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	19, // 83: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
+	65, // 84: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	54, // 85: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	29, // 86: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	41, // 87: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -3553,6 +3626,7 @@ func file_tessel_cluster_query_proto_init() {
 	file_tessel_cluster_key_rules_proto_init()
 	file_tessel_cluster_loss_proto_init()
 	file_tessel_cluster_parking_proto_init()
+	file_tessel_cluster_timeline_proto_init()
 	file_tessel_cluster_query_proto_msgTypes[0].OneofWrappers = []any{
 		(*Query_Describe)(nil),
 		(*Query_Journal)(nil),
@@ -3572,6 +3646,8 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Holder)(nil),
 		(*Query_UsedKeys)(nil),
 		(*Query_Loss)(nil),
+		(*Query_Timeline)(nil),
+		(*Query_Seen)(nil),
 		(*Query_Parked)(nil),
 		(*Query_Run)(nil),
 		(*Query_AtWork)(nil),
@@ -3599,6 +3675,8 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Holder)(nil),
 		(*Answer_UsedKeys)(nil),
 		(*Answer_Loss)(nil),
+		(*Answer_Timeline)(nil),
+		(*Answer_Seen)(nil),
 		(*Answer_Parked)(nil),
 		(*Answer_Run)(nil),
 		(*Answer_AtWork)(nil),

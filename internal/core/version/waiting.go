@@ -27,7 +27,7 @@ var gainsOf7 = []string{
 	"A second replica confirms each grant of a key, and each answer that nothing was found.",
 	"A step that was saved while two servers were away outlasts a power cut and two old disks. Until then five servers come back from a power cut without one.",
 	"A replica that missed the verdict on its dispute takes a copy, though the others have restarted since.",
-	"Data folders that are put back from copies of their files cannot pass for a power cut, and a site that is behind its continuous backup halts.",
+	"Data folders that are put back from copies of their files cannot pass for a power cut, and a site that is behind its continuous backup, or what another site has seen, halts.",
 
 	// Recovery.
 	"A cancel in the unsaved steps that an abandonment keeps is put in doubt.",

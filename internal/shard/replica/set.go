@@ -75,8 +75,7 @@ type Config struct {
 	Imported func()
 	// Paused says that a shard has no room for more. Whoever ends a pause notifies the shard's Raft group.
 	Paused func(shard uint32) bool
-	// MayBeOld pauses a leader whose log, which ends at an index, may lack steps that were saved. It must be quick, and may be nil.
-	MayBeOld func(shard uint32, index uint64) bool
+	Outside
 	// Reachable says why a queue's parcels cannot be sent now, or returns nil. It must be quick.
 	Reachable func(shard.Queue) *tesselv1.Refusal
 	// EraOf returns the era of another site, or 0 if that is not known. It must be quick.

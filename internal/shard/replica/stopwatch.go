@@ -116,6 +116,12 @@ func (w *stopwatch) report() (index, reading uint64, timed bool) {
 	return w.index, w.reading + uint64(time.Since(w.since).Milliseconds()), w.current && !w.behind
 }
 
+func (w *stopwatch) isCurrent() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.current
+}
+
 // idle is the time since the last reading.
 func (w *stopwatch) idle() time.Duration {
 	w.mu.Lock()

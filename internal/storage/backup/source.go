@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/replica"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
@@ -145,11 +146,12 @@ func (src *source) describe(ctx context.Context, replicas []*replica.Replica) (*
 				return err
 			}
 			state := r.State()
+			moment := shard.LatestMoment(r.Timeline()) // First, so that the cut has it.
 			index, trail := state.Trail()
 			all := state.Segments()
 			report.Shards[i] = &pb.ShardReport{
 				Index: index, Entries: state.Count(), Segments: uint64(len(all)), Archived: state.Archived(),
-				LastSegment: lastOf(all, uint64(len(all))), Trail: trail,
+				LastSegment: lastOf(all, uint64(len(all))), Trail: trail, Moment: moment,
 			}
 			return nil
 		})

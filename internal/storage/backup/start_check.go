@@ -2,80 +2,99 @@ package backup
 
 import (
 	"context"
-	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard/replica"
+	"github.com/tessel-freight/tessel/internal/storage/archive"
 )
 
-// A site that is behind its continuous backup halts only once every shard has a leader. Until then its old disks would
-// repeat lost actions, and new steps could hide that they are behind. So a leader that is short of the last cut saves nothing for a while.
+// Old disks would repeat lost actions and give old answers. So when all of a shard's replicas have restarted,
+// its leader does nothing until it has compared itself with the last cut, or has found the archive to be away.
 
 const (
-	// startCheckTime is how long after its start a server waits for an archive, which a site must be able to do without.
-	startCheckTime = time.Second
-	// behindTime is for the halt to come. None does once an operator has chosen these disks.
-	behindTime = 10 * time.Second
+	// startCheckTime is how long after its start a server waits for its archive. It outlasts a call that falls silent.
+	startCheckTime = 20 * time.Second
+	// A disk that was in use within a cut's time of the start cannot have been put back since, so its server waits only for briefCheckTime.
+	briefCheckTime = time.Second
+	noteRunEvery   = time.Second
 )
 
-// startCheck holds a server's leaders against the last cut that its archive had when it started.
-type startCheck struct {
-	// floors has each shard's index at that cut, or the highest while the archive is asked.
-	floors []atomic.Uint64
-	behind syncx.Bell
+// RunNote is a disk's note of when its server last took part in a running site. It is only a hint.
+type RunNote interface {
+	LastRan() time.Time
+	NoteRunning(time.Time)
 }
 
-// holds reports whether a leader that has applied all of earlier terms, up to an index, must wait. It is quick.
-func (c *startCheck) holds(shard uint32, index uint64) bool {
-	floor := c.floors[shard].Load()
-	if index >= floor {
-		return false
+// CheckStart comes before the server's shards start, and returns their replica.Outside.CheckStart.
+func (s *Service) CheckStart(note RunNote) func(context.Context, *replica.Replica) bool {
+	patience := startCheckTime
+	if away := time.Since(note.LastRan()); away >= 0 && away < cutEvery {
+		patience = briefCheckTime
 	}
-	if floor != math.MaxUint64 {
-		c.behind.Ring()
-	}
-	return true
-}
-
-// CheckStart comes before the server's shards start, and returns their replica.Config.MayBeOld.
-func (s *Service) CheckStart() func(shard uint32, index uint64) bool {
+	s.tasks.Go(func(ctx context.Context) { s.noteRunning(ctx, note) })
 	site := s.Map()
 	if site.GetDrill() || site.Active() < version.NotesOrigins {
-		return nil // No halt would follow.
+		return nil
 	}
-	c := &startCheck{floors: make([]atomic.Uint64, s.Shards), behind: syncx.NewBell()}
-	for shard := range c.floors {
-		c.floors[shard].Store(math.MaxUint64)
-	}
+	var cut *pb.Cut
+	asked := make(chan struct{})
 	s.tasks.Go(func(ctx context.Context) {
-		asking, cancel := context.WithTimeout(ctx, startCheckTime)
-		last, _ := s.catalog().load(asking, latestCut(site.SiteId)) // Without it, nothing is known.
-		cancel()
-		s.setFloors(c, last.GetCut().GetShards())
-		select {
-		case <-ctx.Done():
-		case <-c.behind:
-			s.Log.Warn("a shard is behind the last cut of the continuous backup, so it waits while that is checked", "for", behindTime)
-			if syncx.Sleep(ctx, behindTime) {
-				s.setFloors(c, nil)
-			}
-		}
+		defer close(asked)
+		cut = s.readLatestCut(ctx, site.SiteId, patience)
 	})
-	return c.holds
+	return func(ctx context.Context, r *replica.Replica) bool {
+		select {
+		case <-asked:
+		case <-ctx.Done():
+			return false
+		}
+		if int(r.Shard()) >= len(cut.GetShards()) || !isBehind(standingOf(r), r.Timeline(), cut, r.Shard()) {
+			return true
+		}
+		// A leader that has been replaced meanwhile is behind too.
+		return r.Raft().Barrier(ctx) == nil && !s.haltsIfShardIsBehind(standingOf(r), r.Timeline(), cut, r.Shard())
+	}
 }
 
-func (s *Service) setFloors(c *startCheck, cut []*pb.ShardReport) {
-	for shard := range c.floors {
-		var floor uint64
-		if shard < len(cut) {
-			floor = cut[shard].Index
+func standingOf(r *replica.Replica) *pb.ShardReport {
+	return &pb.ShardReport{Index: r.State().Mark().Index, Entries: r.State().Count()}
+}
+
+// readLatestCut returns nil if there is none, or the archive is away.
+func (s *Service) readLatestCut(ctx context.Context, siteID uint64, patience time.Duration) *pb.Cut {
+	asking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	defer time.AfterFunc(2*briefCheckTime, func() {
+		s.Log.Warn("the archive is slow, so shards whose servers have all restarted wait to be compared with the continuous backup", "at_most", patience)
+	}).Stop()
+	for {
+		last, err := s.catalog().load(asking, latestCut(siteID))
+		if err == nil || archive.IsBad(err) || ctx.Err() != nil {
+			return last.GetCut()
 		}
-		c.floors[shard].Store(floor)
-		if r := s.Replicas.Get(uint32(shard)); r != nil {
-			r.Raft().Notify()
+		if !syncx.Sleep(asking, retryPause) {
+			s.Log.Warn("the archive does not answer, so the disks are compared with the continuous backup only once it does", "error", err)
+			return nil
+		}
+	}
+}
+
+// noteRunning begins once a shard has passed the check, or a server that was stopped meanwhile would be spared it.
+func (s *Service) noteRunning(ctx context.Context, note RunNote) {
+	for resumed := false; syncx.Sleep(ctx, noteRunEvery); {
+		for shard := range uint32(s.Shards) {
+			r := s.Replicas.Get(shard)
+			if r != nil {
+				if resumed = r.Resumed(); !resumed {
+					break
+				}
+			}
+		}
+		if resumed {
+			note.NoteRunning(time.Now())
 		}
 	}
 }

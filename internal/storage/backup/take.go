@@ -45,9 +45,10 @@ type Config struct {
 	// ReadSegment returns a sound copy from wherever there is one, or says that the segment is lost.
 	ReadSegment func(context.Context, segment.Info) ([]byte, error)
 	// Archive is nil if the site has none.
-	Archive archive.Store
-	// WentBack halts the site and returns true, unless an operator has chosen its disks against this evidence.
-	WentBack func(evidence string) bool
+	Archive  archive.Store
+	AskShard func(context.Context, uint32, *pb.Query) (*pb.Answer, error)
+	// WentBack is as in replica.Outside.
+	WentBack func(evidence string, at time.Time) bool
 	Clock    env.Clock
 	Log      *slog.Logger
 }

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -134,5 +135,84 @@ func TestNoPowerCutOrAbandonmentHaltsASiteThatIsNotBehindItsBackup(t *testing.T)
 		y.AwaitHealth()
 		cutPower()
 		require.NotContains(t, y.notes(named("a")), "lost")
+	})
+}
+
+func TestASiteHaltsWhenAnotherHasSeenMoreOfIt(t *testing.T) {
+	for name, c := range map[string]struct{ receiver, strangers, otherIsDown bool }{
+		"the sender":                        {},
+		"the receiver":                      {receiver: true},
+		"from before their first message":   {strangers: true},
+		"once the other is back":            {otherIsDown: true},
+		"the receiver, once that is back":   {receiver: true, otherIsDown: true},
+		"the receiver of its first message": {receiver: true, strangers: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, func(t *testing.T, y *yard) {
+				quay := y.foundWithQuay()
+				old, other := y, quay
+				if c.receiver {
+					old, other = quay, y
+				}
+				if !c.strangers {
+					y.ship("first")
+					quay.awaitNote("first")
+				}
+				time.Sleep(time.Second)
+				all, others, images := old.Servers(), other.Servers(), old.images()
+				y.ship("second")
+				quay.awaitNote("second")
+				time.Sleep(time.Second)
+				old.Kill(all...)
+				maps.Copy(old.Disks, images)
+				if c.otherIsDown {
+					other.Kill(others...)
+					for range 2 {
+						old.Start(all...)
+						for range 10 {
+							old.send(old.Name+"/clerk/dock", order{Note: "new"})
+							old.send(old.Name+"/clerk/voice", order{Note: "new"})
+						}
+						time.Sleep(5 * time.Second)
+						old.Kill(all...)
+					}
+					other.Start(others...)
+				}
+				if old.Start(all...); c.strangers {
+					y.ship("third")
+				}
+				old.requireHalt(all, 10*time.Second)
+
+				old.Kill(all...)
+				for _, name := range all {
+					require.NoError(t, old.Disks[name].Remove("/data/halted"))
+				}
+				old.Start(all...)
+				time.Sleep(10 * time.Second)
+				old.Kill(all...)
+				for _, name := range all {
+					require.NoError(t, old.Disks[name].Remove("/data/went-back"), "as on servers that join later")
+				}
+				old.Start(all...)
+				time.Sleep(10 * time.Second)
+				old.AwaitHealth()
+				other.AwaitHealth()
+			})
+		})
+	}
+}
+
+func TestNoPowerCutHaltsSitesThatExchangeMessages(t *testing.T) {
+	inYard(t, func(_ *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		for i := range 8 {
+			y.ship(fmt.Sprint(i))
+			time.Sleep(time.Duration(i) * time.Millisecond)
+			[]*yard{y, quay}[i%2].restart()
+			quay.awaitNote(fmt.Sprint(i))
+		}
+		time.Sleep(10 * time.Second)
+		y.AwaitHealth()
+		quay.AwaitHealth()
 	})
 }

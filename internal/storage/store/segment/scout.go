@@ -165,7 +165,7 @@ func (s *sortie) send(segment Info) *report {
 	j := &journal{Reader: s.Reader, subject: s.subject, after: s.after, through: s.through}
 	s.all.Go(func() {
 		defer close(r.done)
-		r.err = s.Reader.try(s.ctx, segment, partTime, func(ctx context.Context, from Source) error { return j.scout(ctx, from, segment, r) })
+		r.err = s.try(s.ctx, segment, partTime, func(ctx context.Context, from Source) error { return j.scout(ctx, from, segment, r) })
 	})
 	return r
 }
