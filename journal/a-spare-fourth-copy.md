@@ -25,7 +25,7 @@ My next version wanted a spare under every membership in force. But a leader soo
 - On a larger site, a power cut that leaves two servers dead stops every group that has either. Before, it stopped those that had both.
 - A site of six with three dead stops the groups that would have saved on three.
 
-**Left.** Servers go by their own site maps. If a site gains or loses its spares just as two servers are cut off, a leader can save on three while the rest believe that it needs four. `multiraft.TestAnEntryOutlastsAPowerCutAndTwoOldDisksThoughItsLeaderKnewOfNoSpare` is expected to fail.
+**A second loss.** At first servers went by their own site maps. If a site gained or lost its spares just as two servers were cut off, a leader could save on three while the rest believed that it needed four. `multiraft.TestAnEntryOutlastsAPowerCutAndTwoOldDisksThoughItsLeaderKnewOfNoSpare` showed it.
 A second map, made once every server has the first, could let restarts trust the spares only then. It was not built: a server that returns on an old disk has the earlier map again, and may lead with it.
 Until an upgrade is finished, leaders use no spares and a power cut needs four of five, as in version 6.
 
@@ -34,7 +34,7 @@ Saves and restarts go by the flag alone, and the change must be on four servers,
 
 It ended the loss in the test above, and in its mirror image, where only the leader knows that the spare has left. The engine's other tests passed. I expected it to break the abandonment of three of six, which it did not. It failed elsewhere:
 
-| A site that has just lost its spares | Today | With the flag |
+| A site that has just lost its spares | By the maps | With the flag |
 | --- | --- | --- |
 | The sixth server is removed and stopped, and a shard's two witnesses die at once. | Saves, in 5 runs of 5 | Saved nothing in 20 s, in 5 runs of 5 |
 | In the engine alone: three of six are dead, and the maps of the rest say that there are no spares. | Goes by its map, and needs three | Saves nothing |
@@ -42,8 +42,12 @@ It ended the loss in the test above, and in its mirror image, where only the lea
 Both tests are in that commit. Giving up the spares takes a fourth server, and by then the map has let the only one go. So two faults would stop a site that is promised to outlast them, to prevent a loss that takes six.
 The flag also needs a new form of membership on disk, and a change in every group when a site grows or finishes its upgrade.
 
-I found no two runs that cannot be told apart, so this is a bug and no limit. What is untried is to reverse the order: the map first asks the groups to give up their spares, and lets the server go only once all have.
-A change of rooms would need the same, the status would have to wait for the flag, and `spec/thin.pml` has no changes of membership yet.
+**The fix is that flag, with the order reversed.** A server that is leaving no longer counts towards the spares, so leaders give them up while it can still be the fourth. The planner removes it only when no leader reports that it uses them.
+That mends the first row. The second cannot arise: the control group needs four servers too, so with three of six dead no map changes but by an abandonment, and a forced membership has no flag.
+Its test now has the sixth server alive until the group has recorded the change. The status counts a group as unprotected until it has recorded its spares.
+`spec/thin.pml` has the entry that gives them up, and finds the loss if a leader goes by its map (`BUG_SPARES_BY_MAP`).
+
+What remains costs time and no step. If a change of rooms ends the spares, and all but three servers fail within the 100 ms that a leader takes to record that, its group waits for a fourth.
 
 **Tests.** `multiraft.TestAnEntryThatThreeServersSavedOutlastsAPowerCutAndTwoOldDisks`, `multiraft.TestASiteWithASpareComesBackFromAPowerCutWithoutAnyOneServer` and `multiraft.TestRandomFaultsWithASpare`.
 Four tests of whole sites and one scenario demanded that five come back without one, and now have six servers. Five more, about power cuts during repairs of a site of five, and the engine's older tests, run by the rule of an unfinished site.

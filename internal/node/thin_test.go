@@ -234,3 +234,24 @@ func TestTheStatusSaysThatAShardCannotSaveWithoutItsWitnesses(t *testing.T) {
 		awaitProblem(s, "shard 0: nothing can be saved while")
 	})
 }
+
+// The sixth has left, so this is a site of five, which saves without any two.
+func TestASiteThatHasJustShrunkToFiveSavesWithoutTwo(t *testing.T) {
+	inSite(t, 6, func(t *testing.T, s *nodetest.Site) {
+		time.Sleep(20 * time.Second)
+		remove(t, s, "s6")
+		admin := s.Client().Admin()
+		for end := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+			status, err := admin.GetSite(t.Context(), new(tesselv1.GetSiteRequest))
+			if host := nodetest.Host(status, "s6"); err == nil && (host == nil || host.State == tesselv1.ServerState_REMOVED) {
+				break
+			}
+			require.True(t, time.Now().Before(end), status)
+		}
+		shard := shardOfPrecious(s.Await("a status", func(*tesselv1.SiteStatus) bool { return true }))
+		s.Kill("s6")
+		s.Kill(shard.Witnesses...)
+		_, err := trySend(t, s.Client(), precious, "on three", 20*time.Second)
+		require.NoError(t, err)
+	})
+}

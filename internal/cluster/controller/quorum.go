@@ -89,7 +89,8 @@ func unprotected(m *pb.SiteMap, view *membership.View, group uint32) bool {
 	const whole = placement.Copies + placement.WitnessCount
 	report := view.Report(group)
 	voters, witnesses := len(report.GetVoters()), len(report.GetWitnesses())
-	return report.GetMayRevert() || voters > 0 && (heard >= whole && witnesses == 0 || well >= whole && voters+witnesses < whole)
+	lacksSpares := witnesses > 0 && placement.HasSpares(m) && !report.GetUsesSpares()
+	return report.GetMayRevert() || lacksSpares || voters > 0 && (heard >= whole && witnesses == 0 || well >= whole && voters+witnesses < whole)
 }
 
 // dependable is false of a server that is drained, since it may have been called safe to stop, and of

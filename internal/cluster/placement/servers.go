@@ -30,6 +30,9 @@ func (p planner) admit() {
 // retire completes the removal of servers that have nothing left. One that runs goes after those that
 // seem dead, since the site may be left with no witnesses, and a restart would then wait for them.
 func (p planner) retire() {
+	if p.givesUpSpares() {
+		return
+	}
 	dying := slices.ContainsFunc(p.Servers, func(server *pb.Server) bool {
 		seen := p.survey.Servers[server.Name]
 		return server.State == tesselv1.ServerState_LEAVING && !seen.Heard && !seen.gone()

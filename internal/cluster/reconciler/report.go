@@ -148,7 +148,7 @@ func (s steering) report(self multiraft.NodeID, load uint32) *pb.GroupReport {
 		return report
 	}
 	report.Load, report.Voters, report.Witnesses = load, convert[uint64](s.status.Voters), convert[uint64](s.status.Witnesses)
-	report.MayRevert = s.status.MayRevert
+	report.MayRevert, report.UsesSpares = s.status.MayRevert, s.status.UsesSpares
 	if s.reached() {
 		report.Reached = s.place.Since
 	}

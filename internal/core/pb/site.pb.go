@@ -777,6 +777,8 @@ type GroupReport struct {
 	Behind []uint64 `protobuf:"varint,13,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	// From the leader: a restart could still go back to earlier members, with which it would wait for more.
 	MayRevert bool `protobuf:"varint,14,opt,name=may_revert,json=mayRevert,proto3" json:"may_revert,omitempty"`
+	// From the leader: the group needs four servers to save, whatever the map says.
+	UsesSpares bool `protobuf:"varint,370,opt,name=uses_spares,json=usesSpares,proto3" json:"uses_spares,omitempty"`
 	// How often the replica's history has been forced to go on. One with fewer was given up.
 	Forcings uint64 `protobuf:"varint,340,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	// As in tessel.v1.ShardStatus.
@@ -878,6 +880,13 @@ func (x *GroupReport) GetMayRevert() bool {
 	return false
 }
 
+func (x *GroupReport) GetUsesSpares() bool {
+	if x != nil {
+		return x.UsesSpares
+	}
+	return false
+}
+
 func (x *GroupReport) GetForcings() uint64 {
 	if x != nil {
 		return x.Forcings
@@ -958,7 +967,7 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x0eSetServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"\xd3\x02\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"\xfb\x02\n" +
 	"\vGroupReport\x12\x18\n" +
 	"\areached\x18\x01 \x01(\x04R\areached\x12\x16\n" +
 	"\x06copies\x18\x02 \x01(\rR\x06copies\x12\x12\n" +
@@ -972,7 +981,9 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\twitnesses\x18\f \x03(\x04R\twitnesses\x12\x16\n" +
 	"\x06behind\x18\r \x03(\x04R\x06behind\x12#\n" +
 	"\n" +
-	"may_revert\x18\x0e \x01(\bB\x04\xf8\xf3(\x05R\tmayRevert\x12\x1b\n" +
+	"may_revert\x18\x0e \x01(\bB\x04\xf8\xf3(\x05R\tmayRevert\x12&\n" +
+	"\vuses_spares\x18\xf2\x02 \x01(\bB\x04\xf8\xf3(\aR\n" +
+	"usesSpares\x12\x1b\n" +
 	"\bforcings\x18\xd4\x02 \x01(\x04R\bforcings\x12,\n" +
 	"\x0eawaits_abandon\x18\xd5\x02 \x01(\bB\x04\xf8\xf3(\x05R\rawaitsAbandonB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 

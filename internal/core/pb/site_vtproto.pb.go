@@ -248,6 +248,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.Copies = m.Copies
 	r.Load = m.Load
 	r.MayRevert = m.MayRevert
+	r.UsesSpares = m.UsesSpares
 	r.Forcings = m.Forcings
 	r.AwaitsAbandon = m.AwaitsAbandon
 	if rhs := m.WaitingFor; rhs != nil {
@@ -982,6 +983,18 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UsesSpares {
+		i--
+		if m.UsesSpares {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.AwaitsAbandon {
 		i--
 		if m.AwaitsAbandon {
@@ -1450,6 +1463,9 @@ func (m *GroupReport) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Forcings))
 	}
 	if m.AwaitsAbandon {
+		n += 3
+	}
+	if m.UsesSpares {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3710,6 +3726,26 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsAbandon = bool(v != 0)
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesSpares", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesSpares = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6007,6 +6043,26 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsAbandon = bool(v != 0)
+		case 370:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesSpares", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesSpares = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

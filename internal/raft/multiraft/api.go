@@ -182,8 +182,10 @@ type Status struct {
 	// MembersSaved is set on the leader once a quorum has flushed that the membership is committed.
 	// Until then a restart may need the answer of a replica that was removed.
 	MembersSaved bool
-	// MayRevert is set on the leader while a restart could still go back to a membership with no witnesses, or too few voters.
+	// MayRevert is set on the leader while a restart could still go back to a membership with no witnesses or spares, or too few voters.
 	MayRevert bool
+	// UsesSpares is set on the leader while the group needs four servers to save.
+	UsesSpares bool
 	// Followers is set only on the leader, in order of ID.
 	Followers []Follower
 	// Recovering is true from a start until this replica provably holds

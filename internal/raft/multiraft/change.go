@@ -210,16 +210,25 @@ func (g *Group) serveChange(c *change) error {
 		return err
 	}
 	next = g.members.toward(next)
-	next.index = g.log.lastIndex() + 1
-	if steps := g.members.stepsTo(next); len(steps) > 0 {
-		g.leading.changeIndex = next.index
-		must(g.raft().ProposeConfChange(&raftpb.ConfChangeV2{Changes: steps, Context: next.appendTo(nil)}))
-	} else {
-		c.doneAt = next.index
+	next.spared = g.wantsSpares(next)
+	if !g.proposeMembers(next) {
+		c.doneAt = g.log.lastIndex() + 1
 		must(g.raft().Propose(nil))
 	}
 	g.handleReady()
 	return errNotYet
+}
+
+// proposeMembers reports whether a membership differs from the present one, and so was proposed.
+func (g *Group) proposeMembers(next members) bool {
+	steps := g.members.stepsTo(next)
+	if len(steps) == 0 {
+		return false
+	}
+	next.index = g.log.lastIndex() + 1
+	g.leading.changeIndex = next.index
+	must(g.raft().ProposeConfChange(&raftpb.ConfChangeV2{Changes: steps, Context: next.appendTo(nil)}))
+	return true
 }
 
 func (g *Group) failChanges(err error) {

@@ -12,6 +12,8 @@ const (
 	membersVersion = 2
 	// jointVersion adds the voter that is leaving. Only such a membership has it, since version 5 of Tessel cannot read it.
 	jointVersion = 3
+	// sparedVersion comes before either of those, in a membership that has spares. Version 6 of Tessel cannot read it.
+	sparedVersion = 4
 )
 
 // members is a group's membership. Its lists are never modified in place.
@@ -24,6 +26,8 @@ type members struct {
 	witnesses []NodeID
 	// leaving, if set, is being replaced by the last voter. A quorum is then a majority without the one, and without the other.
 	leaving NodeID
+	// spared says that every leader keeps each position on four servers, whatever its own map says (thin.go).
+	spared bool
 }
 
 func (m members) isVoter(id NodeID) bool { return slices.Contains(m.voters, id) }
@@ -55,7 +59,7 @@ func (m members) lastVoter() NodeID { return m.voters[len(m.voters)-1] }
 
 // weakerThan reports whether a restart waits for more under this membership: for every server, or for an operator.
 func (m members) weakerThan(next members) bool {
-	return len(m.witnesses) == 0 && len(next.witnesses) > 0 || len(m.voters) < minVoters
+	return len(m.witnesses) == 0 && len(next.witnesses) > 0 || len(m.voters) < minVoters || next.spared && !m.spared
 }
 
 func (m members) all() []NodeID { return slices.Concat(m.voters, m.learners) }
@@ -123,6 +127,9 @@ func (g *Group) possibleVoters() (voters []NodeID) {
 }
 
 func (m members) appendTo(to []byte) []byte {
+	if m.spared {
+		to = appendNumbers(to, sparedVersion)
+	}
 	if m.leaving == 0 {
 		to = appendNumbers(to, membersVersion, m.index)
 	} else {
@@ -132,7 +139,11 @@ func (m members) appendTo(to []byte) []byte {
 }
 
 func (d *decoder) members() (m members) {
-	if found := d.number(); found == jointVersion {
+	found := d.number()
+	if m.spared = found == sparedVersion; m.spared {
+		found = d.number()
+	}
+	if found == jointVersion {
 		m.leaving = NodeID(d.number())
 	} else if found != membersVersion {
 		d.fail(fmt.Errorf("consensus: unknown membership version %d", found))
@@ -190,7 +201,7 @@ func (m members) stepsTo(next members) []*raftpb.ConfChangeSingle {
 	add(raftpb.ConfChangeAddNode, next.voters, m.isVoter)
 	add(raftpb.ConfChangeAddLearnerNode, next.learners, func(id NodeID) bool { return slices.Contains(m.learners, id) })
 	add(raftpb.ConfChangeRemoveNode, m.all(), next.has)
-	if len(steps) == 0 && (m.leaving != next.leaving || !slices.Equal(m.witnesses, next.witnesses)) {
+	if len(steps) == 0 && (m.leaving != next.leaving || m.spared != next.spared || !slices.Equal(m.witnesses, next.witnesses)) {
 		// No replica comes or goes, but Raft needs a step. One with no node does nothing.
 		steps = append(steps, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeUpdateNode.Enum()})
 	}

@@ -128,7 +128,7 @@ func (g *Group) inForce(yield func(members) bool) {
 func (g *Group) secured() uint64 {
 	last := max(g.onServers(positionServers), min(g.log.commit, g.flushed.index))
 	switch {
-	case g.leading.needsSpare:
+	case g.leading.thin && g.mustUseSpares():
 		return max(last, min(g.onServers(thinServers), g.withSpares()))
 	case g.leading.thin:
 		return max(last, g.onServers(thinServers))
@@ -207,18 +207,12 @@ func (g *Group) pollServers(tick bool) {
 	heard := len(g.members.voters) + len(g.members.witnesses) - g.countSilent(g.members.voters) - g.countSilent(g.members.witnesses)
 	l.thin = heard < positionServers || g.onServers(positionServers) < l.overdue
 	needed := l.needsSpare
-	l.needsSpare = l.thin && g.hasWitnesses() && g.engine.spares() == WithSpares
+	l.needsSpare = l.thin && g.mustUseSpares()
 	g.tellSpares(tick || !needed)
 	g.releaseAcks()
-}
-
-func (g *Group) hasWitnesses() bool {
-	for m := range g.inForce {
-		if len(m.witnesses) > 0 {
-			return true
-		}
+	if tick {
+		g.recordSpares()
 	}
-	return false
 }
 
 // tellOutsiders has the site's other servers note how far a group without witnesses has come. No save waits for them,

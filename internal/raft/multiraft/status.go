@@ -36,6 +36,7 @@ func (g *Group) publish() {
 		AwaitsForce: g.awaitsForce(),
 	}
 	s.MayRevert = g.leads() && g.log.commit <= g.leading.strengthenedAt
+	s.UsesSpares = g.leads() && g.mustUseSpares()
 	g.published.status.Store(s)
 	g.published.stale = false
 }

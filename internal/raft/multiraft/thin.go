@@ -13,7 +13,7 @@ import (
 // which is any server outside the group, flushes the position as the fourth, and a power cut needs all but one server of the site.
 // spec/thin.pml checks this, and journal/a-spare-fourth-copy.md has the reasons.
 
-// Spares says whether a site's groups have spares. All its servers must agree on that.
+// Spares says whether a site's groups have spares. A leader records that in its membership, which is what counts.
 type Spares int
 
 const (
@@ -33,6 +33,28 @@ func (e *Engine) spares() Spares {
 		return NoSpares
 	}
 	return e.config.Spares()
+}
+
+func (g *Group) wantsSpares(m members) bool {
+	return len(m.witnesses) > 0 && g.engine.spares() == WithSpares
+}
+
+// recordSpares brings the membership in line with this leader's map. The change itself must be on four servers, either way.
+func (g *Group) recordSpares() {
+	next := g.members
+	if next.spared = g.wantsSpares(next); next.spared != g.members.spared && len(g.changes) == 0 && g.writable() {
+		g.proposeMembers(next)
+		g.handleReady()
+	}
+}
+
+func (g *Group) mustUseSpares() bool {
+	for m := range g.inForce {
+		if m.spared {
+			return true
+		}
+	}
+	return false
 }
 
 // withSpares returns the last index that positionServers have flushed, spares included, under each membership with witnesses.
@@ -104,10 +126,10 @@ func (g *Group) lastHolders() (holders []NodeID) {
 			continue
 		}
 		powerCut := len(servers(func(r *report) bool { return r.vouched && !r.recovering })) == 0
-		switch spares := g.engine.spares(); {
-		case !powerCut || spares == NoSpares:
+		switch {
+		case !powerCut || !m.spared && g.engine.spares() != SparesUnknown:
 			holders = union(holders, away)
-		case spares == WithSpares:
+		case m.spared:
 			if unheard := union(away, except(g.otherServers(), union(m.voters, r.consultation.answered)...)); len(unheard) > 1 {
 				holders = union(holders, unheard)
 			}

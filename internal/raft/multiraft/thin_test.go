@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 var (
@@ -43,7 +41,6 @@ func TestAnEntryThatThreeServersSavedOutlastsAPowerCutAndTwoOldDisks(t *testing.
 
 // The leader has yet to hear that the sixth server has joined.
 func TestAnEntryOutlastsAPowerCutAndTwoOldDisksThoughItsLeaderKnewOfNoSpare(t *testing.T) {
-	knownbug.Expect(t, "it went on without the entry")
 	site := withSpare
 	site.oldMaps = []NodeID{a}
 	simulate(t, site, func(cl *cluster) {
@@ -56,6 +53,37 @@ func TestAnEntryOutlastsAPowerCutAndTwoOldDisksThoughItsLeaderKnewOfNoSpare(t *t
 		cl.start(except(site.site, c)...)
 		time.Sleep(10 * time.Second)
 		require.Nil(cl.t, cl.leader(0), "it went on without the entry")
+	})
+}
+
+// The others still have the map with the sixth server.
+func TestAnEntryOutlastsAPowerCutAndTwoOldDisksThoughItsLeaderKnewThatTheSpareHadLeft(t *testing.T) {
+	simulate(t, withSpare, func(cl *cluster) {
+		time.Sleep(3 * tickInterval)
+		old := []image{cl.backup(a), cl.backup(b)}
+		cl.crash(v, w)
+		cl.set(func() { cl.oldMaps = []NodeID{a} })
+		time.Sleep(3 * tickInterval)
+		cl.write(0, 1, 0)
+		cl.crash(cl.runningIDs()...)
+		cl.images[a], cl.images[b], cl.oldMaps = old[0], old[1], nil
+		cl.start(except(withSpare.site, c)...)
+		time.Sleep(10 * time.Second)
+		require.Nil(cl.t, cl.leader(0), "it went on without the entry")
+	})
+}
+
+// The sixth server is leaving, and goes only when the leader has said so.
+func TestThreeServersSaveOnceTheirGroupHasGivenUpItsSpares(t *testing.T) {
+	simulate(t, withSpare, func(cl *cluster) {
+		time.Sleep(3 * tickInterval)
+		cl.crash(v, w)
+		require.True(cl.t, cl.leader(0).group(0).Status().UsesSpares)
+		cl.set(func() { cl.oldMaps = []NodeID{a, b, c} })
+		time.Sleep(time.Second)
+		require.False(cl.t, cl.leader(0).group(0).Status().UsesSpares)
+		cl.crash(d)
+		cl.write(0, 1, 0)
 	})
 }
 
