@@ -1,4 +1,4 @@
-/* A run's one attempt at a release (internal/host/attempt.go), time, and the outside system. */
+/* A run's one attempt at a release (internal/host/calls/call.go), time, and the outside system. */
 
 mtype attempt[RUNS + 1];
 byte attemptAt[RUNS + 1], attemptEpoch[RUNS + 1];

@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
+	"github.com/tessel-freight/tessel/internal/host/actor"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
@@ -22,91 +23,89 @@ type arrival struct {
 
 // arrive leaves a batch for the crew, so that the core which finds the subjects is the one that runs them.
 // A placed request is admitted at once, since it has been offered before and must not fall further behind.
-func (t *table) arrive(batch arrival) {
+func (t *runner) arrive(batch arrival) {
 	batch.at = t.Clock.Uptime()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !batch.placed && !t.closed {
 		t.arrivals = append(t.arrivals, batch)
-		t.callCrew()
+		t.callWorker()
 		return
 	}
-	kit := t.host.takeKit()
-	t.admit(&batch, kit)
-	t.deliverUnlocked(kit)
-	t.host.kits.Put(kit)
+	s := t.takeScratch()
+	t.admit(&batch, s)
+	t.deliverUnlocked(s)
+	s.putBack()
 }
 
-func (t *table) admitArrivals(kit *kit) {
+func (t *runner) admitArrivals(s *scratch) {
 	for i := range t.arrivals {
-		t.admit(&t.arrivals[i], kit)
+		t.admit(&t.arrivals[i], s)
 	}
 	clear(t.arrivals)
 	t.arrivals = t.arrivals[:0]
 }
 
-// admit gives each request to its subject. The kit takes the replies to those that it turns away.
-func (t *table) admit(batch *arrival, kit *kit) {
+// admit gives each request to its subject. The scratch takes the replies to those that it turns away.
+func (t *runner) admit(batch *arrival, s *scratch) {
 	for first := 0; first < len(batch.requests); first += admittedAtOnce {
-		t.admitSome(batch, first, min(admittedAtOnce, len(batch.requests)-first), kit)
+		t.admitSome(batch, first, min(admittedAtOnce, len(batch.requests)-first), s)
 	}
 }
 
-func (t *table) deliverUnlocked(kit *kit) {
-	if kit.replies.Len() > 0 {
+func (t *runner) deliverUnlocked(s *scratch) {
+	if s.Replies.Len() > 0 {
 		t.mu.Unlock()
-		kit.deliver()
+		s.deliver()
 		t.mu.Lock()
 	}
 }
 
-func (t *table) admitSome(batch *arrival, first, count int, kit *kit) {
+func (t *runner) admitSome(batch *arrival, first, count int, s *scratch) {
 	sends := batch.requests[first : first+count]
 	var ids [admittedAtOnce]hashmap.Print
-	prefetchRequests(sends)
+	actor.PrefetchRequests(sends)
 	for i, send := range sends {
 		ids[i] = hashmap.OfString(send.Subject)
 	}
 	t.subjects.expect(ids[:count])
-	requests, onHost := make([]request, count), t.host.queued.Load()
+	requests, onHost := make([]actor.Request, count), t.host.queued.Load()
 	var added int64
 	for i, send := range sends {
 		a, refused := t.subjects.at(ids[i]), (*tesselv1.Refusal)(nil)
 		if batch.placed {
 			a, refused = t.open(send.Subject)
 		} else if a == nil || t.closed || a.heldBy.Load() != t.Run.Load() {
-			kit.replies.Add(batch.replyTo, first+i, nil)
+			s.Replies.Add(batch.replyTo, first+i, nil)
 			continue
 		}
-		r := &requests[i]
 		if refused == nil {
-			r.send, r.replyTo, r.index, r.since = send, batch.replyTo, int32(first+i), batch.at
-			r.weight, r.awaits = int32(len(send.Data)+requestWeight), send.AwaitSettlementMs > 0
-			refused = t.deliver(a, r, batch.placed, onHost+added)
+			weight := int64(len(send.Data) + requestWeight)
+			if refused = t.makeRoom(a, send, weight, batch.placed, onHost+added); refused == nil {
+				requests[i].Init(send, batch.replyTo, first+i, weight, batch.at)
+				a.AddRequest(&requests[i])
+				added += weight
+			}
 		}
 		if refused != nil {
-			*r = request{}
-			kit.replies.Add(batch.replyTo, first+i, refusal.Receipt(refused))
+			s.Replies.Add(batch.replyTo, first+i, refusal.Receipt(refused))
 		}
-		added += int64(r.weight)
 	}
 	t.host.queued.Add(added)
 }
 
-// deliver leaves a request in its subject's mail, if there is room. onHost is the weight that the host has already.
-func (t *table) deliver(a *incarnation, r *request, placed bool, onHost int64) *tesselv1.Refusal {
+// makeRoom schedules a subject, and says why its mail cannot take a request, if so. onHost is the weight that the host has already.
+func (t *runner) makeRoom(a *resident, send *tesselv1.SendRequest, weight int64, placed bool, onHost int64) *tesselv1.Refusal {
 	if t.schedule(a); placed && t.yielding.Load() == 0 {
-		a.mail.invited = t.Run.Load()
+		a.Mail().Invited = t.Run.Load()
 	}
-	switch weight := int64(r.weight); {
-	case len(r.send.Data) > limits.RequestBytes:
-		return refusal.New(refusal.TooLarge, "the request has %d bytes; the limit is %d", len(r.send.Data), limits.RequestBytes)
-	case a.queued.Load()+weight > subjectQueueWeight:
-		return refusal.New(refusal.Overloaded, "too many requests wait for %s", a.id)
+	switch {
+	case len(send.Data) > limits.RequestBytes:
+		return refusal.New(refusal.TooLarge, "the request has %d bytes; the limit is %d", len(send.Data), limits.RequestBytes)
+	case a.Queued()+weight > subjectQueueWeight:
+		return refusal.New(refusal.Overloaded, "too many requests wait for %s", a.ID)
 	case onHost+weight > hostQueueWeight:
 		return refusal.New(refusal.Overloaded, "too many requests wait on host %s", t.Self.Name)
 	}
-	a.queued.Add(int64(r.weight))
-	a.mail.requests.push(r)
 	return nil
 }

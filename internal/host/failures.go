@@ -21,24 +21,22 @@ type failureLog struct {
 	lines           *rate.Limiter
 }
 
-// HandlerFailed implements decide.Host.
-func (a *incarnation) HandlerFailed(f decide.Failure) {
-	h := a.table.host
+func (h *Host) handlerFailed(id string, f decide.Failure) {
 	if f.Tampered {
 		if h.failures.lines.Allow() {
-			h.Log.Error("a handler changed its state, which only events may, so the subject is loaded again", "subject", a.id, "noticed_in", f.Handler)
+			h.Log.Error("a handler changed its state, which only events may, so the subject is loaded again", "subject", id, "noticed_in", f.Handler)
 		}
 		return
 	}
 	h.failures.total.Add(1)
 	if refusal.Is(f.Why, refusal.Stopped) {
-		h.Stopped.Note(a.id, f.Why.Reason, a.uptime())
+		h.Stopped.Note(id, f.Why.Reason, h.Clock.Uptime())
 	}
 	if !h.failures.lines.Allow() {
 		h.failures.unlogged.Add(1)
 		return
 	}
-	line := []any{"subject", a.id, "handler", f.Handler, "reason", f.Why}
+	line := []any{"subject", id, "handler", f.Handler, "reason", f.Why}
 	if f.Stack != "" {
 		line = append(line, "stack", f.Stack)
 	}

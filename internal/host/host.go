@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,11 +17,13 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/host/actor"
 	"github.com/tessel-freight/tessel/internal/host/base"
 	"github.com/tessel-freight/tessel/internal/host/crashguard"
 	"github.com/tessel-freight/tessel/internal/host/executor"
 	"github.com/tessel-freight/tessel/internal/host/kinds"
 	"github.com/tessel-freight/tessel/internal/host/load"
+	"github.com/tessel-freight/tessel/internal/host/permit"
 	"github.com/tessel-freight/tessel/internal/host/standby"
 	"github.com/tessel-freight/tessel/internal/host/warmfile"
 	"github.com/tessel-freight/tessel/internal/platform/env"
@@ -70,21 +73,6 @@ type Config struct {
 	OnBoard func(subject string) bool
 }
 
-// Stats counts a host's work.
-type Stats struct {
-	// Totals since the host started.
-	StepsSaved, FencedWrites, Loads, Snapshots, HandlerFailures uint64
-	// Awake is the number of subjects in memory, and Bytes an estimate of their size.
-	Awake, Bytes int64
-	// Standbys is the number of subjects that run elsewhere and are kept warm. WarmLoads counts the Loads that started from one.
-	Standbys  int64
-	WarmLoads uint64
-	// Actions is the number of outside actions under way.
-	Actions int64
-	// Releases is the number of saved releases whose outcome the cluster does not yet have.
-	Releases int64
-}
-
 // These are what a host is given.
 type (
 	// Cluster is a host's way to the shards.
@@ -101,28 +89,23 @@ type (
 type Host struct {
 	*base.Env
 	cancel   context.CancelFunc
-	tables   []*table
+	runners  []*runner
 	guard    *crashguard.Guard
 	standbys *standby.Set
 	loader   *load.Loader
 	executor *executor.Executor
 
-	hostOfCommand func(kind, command string) string
-	// failedTimers is the set of alarms that a tractor leaves to the inbox.
-	failedTimers  sync.Map
-	heardKeyRules func() *pb.KeyRules
-	inquire       func(ctx context.Context, host, subject, commitment string) bool
+	actors  *actor.Host
+	cores   *permit.Cores
+	inquire func(ctx context.Context, host, subject, commitment string) bool
 
-	// helpers counts the goroutines that give turns beyond the first of each table.
-	helpers  atomic.Int32
-	cores    coreShare
-	settling settling
-	// kits are lent to the goroutines that give turns.
-	kits     sync.Pool
-	failures failureLog
-	hung     atomic.Pointer[tesselv1.Stalled]
+	// began is where the stopwatch of handlers starts.
+	began time.Time
+	// scratches are lent to the goroutines that give turns.
+	scratches sync.Pool
+	failures  failureLog
+	hung      atomic.Pointer[tesselv1.Stalled]
 
-	lastCommitment atomic.Uint64
 	// queued is the weight of the requests that are not yet answered.
 	queued       atomic.Int64
 	fencedWrites atomic.Uint64
@@ -131,18 +114,19 @@ type Host struct {
 
 // New starts a host.
 func New(config Config) *Host {
-	h := &Host{Env: newEnv(config), hostOfCommand: config.HostOfCommand, heardKeyRules: config.KeyRules, inquire: config.Inquire}
+	h := &Host{Env: newEnv(config), began: time.Now(), inquire: config.Inquire}
 	h.Ctx, h.cancel = context.WithCancel(context.Background())
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
-	h.cores.Cores, h.cores.places = h.Cores, map[coreLane][]*corePlace{}
+	h.cores = permit.NewCores(h.Cores)
 	h.executor = executor.New(executor.Config{Clock: h.Clock, Log: h.Log, Go: h.Goroutines.Go, OnBoard: h.Policy.Starter != nil, Unguarded: config.WithoutBreakers})
+	h.actors = &actor.Host{Executor: h.executor, KeyRules: config.KeyRules, HostOfCommand: config.HostOfCommand, ChecksInvariants: testing.Testing()}
 	for _, hosted := range config.Kinds {
 		h.Kinds[hosted.Kind.Name()] = kinds.New(hosted, h.executor, config.MayCall, h.Policy.Provisional)
 	}
 	h.guard = crashguard.New(h.Env, crashguard.Disk{MarkProbe: config.MarkTrial, MarkSuspect: config.MarkSuspect, DiedIn: config.DiedIn, Following: config.Replicas})
 	h.standbys, h.loader = standby.New(h.Env, h.guard), load.New(h.Env)
 	for shard := range config.Shards {
-		h.tables = append(h.tables, newTable(h, uint32(shard), config.Shards))
+		h.runners = append(h.runners, newRunner(h, uint32(shard), config.Shards))
 	}
 	h.loader.StartAudits()
 	if config.Replicas != nil {
@@ -190,45 +174,23 @@ func (h *Host) ReadState(ctx context.Context, req *tesselv1.GetStateRequest) (*t
 // Handle runs a request. The shard's leader chose this host, so it begins an
 // epoch if the subject is vacant. It never blocks; done is called once and must not block.
 func (h *Host) Handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
-	h.table(req.Subject).arrive(arrival{requests: []*tesselv1.SendRequest{req}, replyTo: reply.Func(done), placed: true})
+	h.runnerOf(req.Subject).arrive(arrival{requests: []*tesselv1.SendRequest{req}, replyTo: reply.Func(done), placed: true})
 }
 
 // Offer runs a batch of one shard's requests, and never begins an epoch. A request whose subject is not in
 // memory and held here gets a nil receipt. It never blocks, and has read the list before its first reply.
 func (h *Host) Offer(shard uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
-	h.tables[shard].arrive(arrival{requests: requests, replyTo: replyTo})
+	h.runners[shard].arrive(arrival{requests: requests, replyTo: replyTo})
 }
 
 // Wake makes a subject see to its inbox and its unsettled commitments. Like
 // Handle, it begins an epoch if the subject is vacant, and never blocks.
-func (h *Host) Wake(subject string) { h.table(subject).wake(subject) }
-
-// Runs returns the current run, by shard.
-func (h *Host) Runs() []uint64 {
-	runs := make([]uint64, len(h.tables))
-	for shard, t := range h.tables {
-		runs[shard] = t.Run.Load()
-	}
-	return runs
-}
-
-// Stats returns the counters.
-func (h *Host) Stats() Stats {
-	stats := Stats{
-		FencedWrites: h.fencedWrites.Load(), Loads: h.loader.Loads.Load(), Snapshots: h.loader.Snapshots.Load(), HandlerFailures: h.failures.total.Load(),
-		Awake: h.awake.Load(), Bytes: h.AwakeBytes.Load(), WarmLoads: h.loader.WarmLoads.Load(), Standbys: h.standbys.Len(),
-	}
-	for _, t := range h.tables {
-		stats.StepsSaved += t.StepsSaved.Load()
-		stats.Actions, stats.Releases = stats.Actions+t.ending.actions.Load(), stats.Releases+t.ending.releases.Load()
-	}
-	return stats
-}
+func (h *Host) Wake(subject string) { h.runnerOf(subject).wake(subject) }
 
 // Close stops the host as a crash would: it hands nothing over and reports
 // nothing. It cancels the actions under way and answers every open request.
 func (h *Host) Close() {
-	for _, t := range h.tables {
+	for _, t := range h.runners {
 		t.close()
 	}
 	h.cancel()
@@ -245,4 +207,4 @@ func (h *Host) Close() {
 	}
 }
 
-func (h *Host) table(id string) *table { return h.tables[subject.Shard(id, len(h.tables))] }
+func (h *Host) runnerOf(id string) *runner { return h.runners[subject.Shard(id, len(h.runners))] }

@@ -19,15 +19,16 @@ import (
 // Go cannot stop a goroutine. So a handler that does not return is left behind: the
 // step that it was deciding is dropped, and the subject goes on from a fresh view.
 
-// member is a goroutine of a crew. The table's lock guards it.
-type member struct {
+// worker is a goroutine of a crew. The runner's lock guards it.
+type worker struct {
 	// goroutine is how its stack begins in a dump.
 	goroutine []byte
 	calls     decide.Calls
+	scratch   *scratch
 	// serving is nil between turns, and turns counts those that it began.
-	serving *incarnation
+	serving *resident
 	turns   uint64
-	// atWork is unset until it has a core, and while it is parked. movedIn is the crew's watch in which it last took something up.
+	// atWork is unset until it has a core, and while it is parked. movedIn is the workers' watch in which it last took something up.
 	atWork  bool
 	movedIn uint64
 
@@ -44,19 +45,19 @@ type member struct {
 	soughtIn, soughtTo uint64
 }
 
-func newMember() *member {
+func newWorker() *worker {
 	header := make([]byte, 64)
 	header, _, _ = bytes.Cut(header[:runtime.Stack(header, false)], []byte("["))
-	return &member{goroutine: header}
+	return &worker{goroutine: header}
 }
 
 func (h *Host) watchHandlers() {
 	for syncx.Sleep(h.Ctx, crashguard.WatchEvery) {
-		h.settling.age(h.lastCommitment.Load(), h.Cores.Read.Full())
+		h.actors.Settling.Age(h.Cores.Read.Full())
 		stalled := new(tesselv1.Stalled)
-		var named []*member
-		for _, t := range h.tables {
-			named = append(named, t.watchMembers(stalled)...)
+		var named []*worker
+		for _, t := range h.runners {
+			named = append(named, t.watchWorkers(stalled)...)
 		}
 		h.guard.Stalled(stalled)
 		stalled.NoPerformer, stalled.NoPerformerExample = h.Unperformed.Summary(h.Clock.Uptime())
@@ -75,30 +76,30 @@ func (h *Host) Stalled() *tesselv1.Stalled {
 	return cmp.Or(h.hung.Load().CloneVT(), new(tesselv1.Stalled))
 }
 
-// watchMembers counts the members that hang, and returns copies of those that it had not found so before.
-func (t *table) watchMembers(stalled *tesselv1.Stalled) (named []*member) {
+// watchWorkers counts the workers that hang, and returns copies of those that it had not found so before.
+func (t *runner) watchWorkers(stalled *tesselv1.Stalled) (named []*worker) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, m := range t.crew.members {
+	for _, m := range t.workers.all {
 		if a := m.serving; a != nil {
 			m.seenFor += crashguard.WatchEvery
-			if call := m.calls.Running(); m.turns != m.seenTurn || call != m.seenCall || a.kind.IsAway() {
+			if call := m.calls.Running(); m.turns != m.seenTurn || call != m.seenCall || a.Kind.IsAway() {
 				m.seenTurn, m.seenCall, m.seenFor, m.hung = m.turns, call, 0, ""
 			}
-			patience := crashguard.Patience(a.kind, a.scheduled && a.mail.hurried)
+			patience := crashguard.Patience(a.Kind, a.scheduled && a.hurried)
 			if m.seenFor >= min(crashguard.HungAfter, patience) && m.hung == "" {
-				m.hung = a.id
-				named = append(named, &member{goroutine: m.goroutine, hung: m.hung})
+				m.hung = a.ID
+				named = append(named, &worker{goroutine: m.goroutine, hung: m.hung})
 			}
 			if m.seenFor >= patience {
 				t.giveUp(m, patience)
-			} else if m.seenFor >= crashguard.WatchEvery && a.mail.woken && !m.seeksMove {
+			} else if m.seenFor >= crashguard.WatchEvery && a.Mail().Woken && !m.seeksMove {
 				m.seeksMove = true
 				if m.soughtIn != m.turns {
 					m.soughtTo = 0
 				}
 				turn, after := m.turns, m.soughtTo
-				t.reads.Submit(base.JobFunc(func() { t.seekMove(m, a.id, turn, after) }))
+				t.reads.Submit(base.JobFunc(func() { t.seekMove(m, a.ID, turn, after) }))
 			}
 		}
 		if m.hung != "" && (m.serving != nil || m.givenUp) {
@@ -109,13 +110,13 @@ func (t *table) watchMembers(stalled *tesselv1.Stalled) (named []*member) {
 	return named
 }
 
-func (h *Host) logHung(members []*member) {
-	if len(members) == 0 {
+func (h *Host) logHung(workers []*worker) {
+	if len(workers) == 0 {
 		return
 	}
 	dump := make([]byte, dumpBytes)
 	stacks := bytes.Split(dump[:runtime.Stack(dump, true)], []byte("\n\n"))
-	for _, m := range members {
+	for _, m := range workers {
 		var stack []byte
 		if i := slices.IndexFunc(stacks, func(s []byte) bool { return bytes.HasPrefix(s, m.goroutine) }); i >= 0 {
 			stack = stacks[i]
@@ -127,33 +128,33 @@ func (h *Host) logHung(members []*member) {
 // errCutShort is no hang, since the handler may be sound. It has no time for a retry, so that it stands in for the handler as any failure does.
 var errCutShort = &tesselv1.Refusal{Code: string(refusal.Moving), Reason: "the handler was cut short, since a move or a stop waited for it"}
 
-// giveUp takes a subject's turn from a member that is still in the call where it was seen.
-func (t *table) giveUp(m *member, after time.Duration) {
+// giveUp takes a subject's turn from a worker that is still in the call where it was seen.
+func (t *runner) giveUp(m *worker, after time.Duration) {
 	ended := m.calls.End(m.seenCall)
 	if !ended {
 		return
 	}
 	a := m.serving
 	m.serving, m.atWork, m.givenUp, m.returned = nil, false, true, make(chan struct{})
-	// This goroutine takes the member's place, so that a stop does not wait for the handler.
+	// This goroutine takes the worker's place, so that a stop does not wait for the handler.
 	go func() {
 		defer t.Goroutines.Done()
-		t.guard.Linger(a.id, crashguard.InputSuspect(a.id, &a.kit.input), m.returned)
+		t.guard.Linger(a.ID, a.Suspect(), m.returned)
 		if after < crashguard.GiveUpAfter {
-			t.finishTurn(a, errCutShort, true)
+			t.finishTurn(a, m.scratch, errCutShort, true)
 		} else {
-			t.finishTurn(a, refusal.New(refusal.HandlerHung, "the handler did not return within %v", after), false)
+			t.finishTurn(a, m.scratch, refusal.New(refusal.HandlerHung, "the handler did not return within %v", after), false)
 		}
 	}()
 }
 
-// depart runs as a member's goroutine ends. If it is still in a turn, the application's code has ended it.
-func (t *table) depart(m *member) {
+// depart runs as a worker's goroutine ends. If it is still in a turn, the application's code has ended it.
+func (t *runner) depart(m *worker) {
 	if cause := recover(); cause != nil {
 		panic(cause) // It may hold the lock.
 	}
 	t.mu.Lock()
-	t.crew.members = without(t.crew.members, m)
+	t.workers.all = without(t.workers.all, m)
 	a, givenUp := m.serving, m.givenUp
 	t.mu.Unlock()
 	if givenUp {
@@ -162,51 +163,23 @@ func (t *table) depart(m *member) {
 	}
 	defer t.Goroutines.Done()
 	if a != nil {
-		t.finishTurn(a, refusal.New(refusal.HandlerFailed, "the handler ended its goroutine"), false)
+		t.finishTurn(a, m.scratch, refusal.New(refusal.HandlerFailed, "the handler ended its goroutine"), false)
 	}
 }
 
-// finishTurn ends the turn of a member that was lost in a handler, and gives up its place in the crew.
-func (t *table) finishTurn(a *incarnation, why *tesselv1.Refusal, hurried bool) {
-	a.dropStep(why, hurried)
-	how := a.endTurn(true)
+// finishTurn ends the turn of a worker that was lost in a handler, and gives up its place in the crew.
+func (t *runner) finishTurn(a *resident, s *scratch, why *tesselv1.Refusal, hurried bool) {
+	how := a.GiveUp(why, hurried)
+	s.Flush(false)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.stopWorking()
 	t.endTurn(a, how)
 }
 
-// dropStep takes back the step that was being decided. Its input is decided again, with why in place of the one handler.
-func (a *incarnation) dropStep(why *tesselv1.Refusal, hurried bool) {
-	f, lost := a.kit.drafted, decide.Lost{Handler: a.draft.Latest(), Why: why, CutShort: hurried}
-	a.HandlerFailed(decide.Failure{Handler: a.draft.Handler(), Why: why})
-	a.noteReleases(f, a.draft.Step().Released)
-	a.undo(f)
-	a.holdCancelled(f.cause, a.draft.Cancels())
-	a.discard()
-	called := f.request != nil && f.cause == any(f.request) // A queued one is still in the inbox.
-	if called && hurried {
-		// Its handler may be sound, and a failure in the journal would be final.
-		a.refuse(f.request, a.noTime())
-		return
-	}
-	a.amendRefusals(f.cause, func(r *refusals) { r.lost = append(r.lost, lost) })
-	if called {
-		a.redo.push(f.request)
-		a.requeue()
-	}
-}
-
-func (a *incarnation) noTime() *tesselv1.Refusal {
-	if a.table.endingActions.Load() {
-		return refusal.New(refusal.Unavailable, "the tractor %s is stopping, and had no time for the handler", a.Self().Name)
-	}
-	return a.moving()
-}
-
 // seekMove reads an inbox on from a sequence for a turn that cannot, and hurries that if an operator's move waits.
 // An item that is parked for that is tried again as the move ends, wherever that leads.
-func (t *table) seekMove(m *member, id string, turn, after uint64) {
+func (t *runner) seekMove(m *worker, id string, turn, after uint64) {
 	found := false
 	_, _ = t.loads.ScanInbox(id, after, func(item *tesselv1.InboxItem) { found, after = found || item.GetMove() != nil, item.Sequence })
 	if found || t.Policy.MoveWaits() {
@@ -218,30 +191,30 @@ func (t *table) seekMove(m *member, id string, turn, after uint64) {
 }
 
 // hurry says that a hand-over waits for a subject's present turn.
-func (t *table) hurry(id string) {
+func (t *runner) hurry(id string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if a := t.subjects.find(id); a != nil && a.scheduled {
-		a.mail.hurried = true
+		a.hurried = true
 		a.cutShort.Store(true)
 	}
 }
 
 // hurryAll is hurry for every turn that is under way.
-func (t *table) hurryAll() {
+func (t *runner) hurryAll() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, m := range t.crew.members {
+	for _, m := range t.workers.all {
 		if m.serving != nil {
-			m.serving.mail.hurried = true
+			m.serving.hurried = true
 		}
 	}
 }
 
 // Hurried implements base.Runner.
-func (t *table) Hurried(id string) bool {
+func (t *runner) Hurried(id string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	a := t.subjects.find(id)
-	return a != nil && a.scheduled && a.mail.hurried
+	return a != nil && a.scheduled && a.hurried
 }

@@ -18,20 +18,21 @@ const (
 )
 
 type sleeper struct {
-	table     *table
+	runner    *runner
 	id        string
 	view      *decide.View
 	tailBytes int
 }
 
 // fallAsleep takes the view of a subject that is about to be evicted.
-func (a *incarnation) fallAsleep(sleepers chan<- sleeper) {
-	if a.table.Policy.Provisional || a.view == nil || !a.view.Whole() || a.kind.Lineage.Unchecked(a.view.Provenance) ||
-		a.tail.Entries == 0 || a.tail.StateBytes > min(a.tail.Bytes, sleeperBytes) {
+func (a *resident) fallAsleep(sleepers chan<- sleeper) {
+	view, tail := a.State()
+	if a.runner.Policy.Provisional || view == nil || !view.Whole() || a.Kind.Lineage.Unchecked(view.Provenance) ||
+		tail.Entries == 0 || tail.StateBytes > min(tail.Bytes, sleeperBytes) {
 		return
 	}
 	select {
-	case sleepers <- sleeper{a.table, a.id, a.view, a.tail.Bytes}:
+	case sleepers <- sleeper{a.runner, a.ID, view, tail.Bytes}:
 	default:
 	}
 }
@@ -41,8 +42,8 @@ func (h *Host) snapshotSleepers(sleepers <-chan sleeper) {
 		select {
 		case <-h.Ctx.Done():
 		case r := <-sleepers:
-			if snapshot, err := r.table.guard.Encode(r.id, r.view); err == nil && len(snapshot.Data) <= r.tailBytes {
-				r.table.loads.SaveSnapshot(r.id, snapshot)
+			if snapshot, err := r.runner.guard.Encode(r.id, r.view); err == nil && len(snapshot.Data) <= r.tailBytes {
+				r.runner.loads.SaveSnapshot(r.id, snapshot)
 			}
 		}
 	}

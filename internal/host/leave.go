@@ -4,8 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -15,42 +13,25 @@ import (
 // turnsWait is how long a yield waits for handlers that are running. A later step is rejected, and its request tried elsewhere.
 const turnsWait = 100 * time.Millisecond
 
-// runEnding is what a host must know to leave a shard without harm.
-type runEnding struct {
-	// attempts counts the releases from when they are decided until their actions have ended.
-	attempts atomic.Int64
-	// actions and releases are this shard's parts of those in Stats.
-	actions, releases atomic.Int64
-	// pinned has the subjects that may be pinned to this host.
-	pinned sync.Map
-}
-
-// notePin hears from the epoch's first step as well as from the image, since a pin can be set between the two.
-func (a *incarnation) notePin(pinned bool) {
-	if pinned {
-		a.table.ending.pinned.Store(a.id, nil)
-	}
-}
-
 // Pinned lists a shard's subjects that are pinned to this host, and some that no longer are.
 func (h *Host) Pinned(shard uint32) (ids []string) {
-	for id := range h.tables[shard].ending.pinned.Range {
+	for id := range h.runners[shard].pinned.Range {
 		ids = append(ids, id.(string))
 	}
 	return ids
 }
 
 // Acting reports whether one of a shard's actions is under way, or about to be.
-func (h *Host) Acting(shard uint32) bool { return h.tables[shard].ending.attempts.Load() > 0 }
+func (h *Host) Acting(shard uint32) bool { return h.runners[shard].calls.Attempts.Load() > 0 }
 
 // OwesOutcomes is Acting, and also true while any action has ended whose outcome only this host knows.
 func (h *Host) OwesOutcomes(shard uint32) bool {
-	return h.Acting(shard) || slices.ContainsFunc(h.tables, func(t *table) bool { return t.ending.releases.Load() > 0 })
+	return h.Acting(shard) || slices.ContainsFunc(h.runners, func(t *runner) bool { return t.calls.Releases.Load() > 0 })
 }
 
 // Leave makes the host take no more of a shard's subjects, for good.
 func (h *Host) Leave(shard uint32) {
-	t := h.tables[shard]
+	t := h.runners[shard]
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.Left.Store(true)
@@ -59,7 +40,7 @@ func (h *Host) Leave(shard uint32) {
 // Yield hands all of a shard's subjects over with one command, and returns the run that held them. Actions under
 // way finish and report, after which the caller must fence that run. If ctx ends first, the yield still goes on.
 func (h *Host) Yield(ctx context.Context, shard uint32) (run uint64, err error) {
-	t := h.tables[shard]
+	t := h.runners[shard]
 	t.yielding.Add(1)
 	defer t.yielding.Add(-1)
 	// Each subject sees in its next turn that its run is over, and sends its callers on.
@@ -77,7 +58,7 @@ func (h *Host) Yield(ctx context.Context, shard uint32) (run uint64, err error) 
 
 // Fence submits a fence behind the reports that the host has sent, and waits for the shard's answer.
 func (h *Host) Fence(ctx context.Context, shard uint32, fence *pb.Fence) error {
-	switch result := h.tables[shard].Command(ctx, &pb.Command{Command: &pb.Command_Fence{Fence: fence}}); {
+	switch result := h.runners[shard].Command(ctx, &pb.Command{Command: &pb.Command_Fence{Fence: fence}}); {
 	case result == nil:
 		return ctx.Err()
 	case result.Refusal != nil:
@@ -86,34 +67,21 @@ func (h *Host) Fence(ctx context.Context, shard uint32, fence *pb.Fence) error {
 	return nil
 }
 
-func (t *table) takingTurns() bool {
+func (t *runner) takingTurns() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// The crew may also be at work on arrivals, which it now only turns away.
-	return t.crew.due.Len() > 0 || slices.ContainsFunc(t.crew.members, func(m *member) bool { return m.serving != nil })
-}
-
-// visitIfAwake runs a note in the turn of a subject that is in memory, even once the host has left its shard.
-func (t *table) visitIfAwake(id string, note func(*incarnation)) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	a := t.subjects.find(id)
-	if a == nil || t.closed {
-		return false
-	}
-	t.schedule(a)
-	a.mail.notes = append(a.mail.notes, func() { note(a) })
-	return true
+	return t.workers.due.Len() > 0 || slices.ContainsFunc(t.workers.all, func(m *worker) bool { return m.serving != nil })
 }
 
 // HasSubjects reports whether the host has ever saved a step in a shard.
-func (h *Host) HasSubjects(shard uint32) bool { return h.tables[shard].StepsSaved.Load() > 0 }
+func (h *Host) HasSubjects(shard uint32) bool { return h.runners[shard].StepsSaved.Load() > 0 }
 
 // Enrolment is for a new leader to log with its fences. It returns nil if the host's run is among the live ones.
 // done takes the command's result, or nil if that is unknown.
 func (h *Host) Enrolment(shard uint32, live []*pb.Run) (_ *pb.Command, done func(*pb.Result)) {
-	return h.tables[shard].loads.Enrolment(live)
+	return h.runners[shard].loads.Enrolment(live)
 }
 
 // RunEnded says that a shard has ended a run, which may be this host's.
-func (h *Host) RunEnded(shard uint32, run uint64) { h.tables[shard].EndRun(run) }
+func (h *Host) RunEnded(shard uint32, run uint64) { h.runners[shard].EndRun(run) }

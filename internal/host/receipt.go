@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/reply"
+	"github.com/tessel-freight/tessel/internal/host/actor"
 )
 
 // For each shard, mostReceipts retries may wait for receiptTime, and receiptsAtOnce of them ask.
@@ -24,25 +25,24 @@ type receipts struct {
 }
 
 // fetchReceipt answers such a retry apart from its subject, which need not wait for an archive. It reports false if there is no room.
-func (t *table) fetchReceipt(r *request, standIn *tesselv1.Receipt) bool {
+func (t *runner) fetchReceipt(e actor.FetchReceipt) bool {
 	if t.receipts.waiting.Add(1) > mostReceipts {
 		t.receipts.waiting.Add(-1)
 		return false
 	}
-	ask := (&tesselv1.GetOutcomeRequest{Subject: r.send.Subject, RequestId: r.send.RequestId, Sequence: r.send.Sequence}).CloneVT()
-	digest, answer := r.digest, reply.To(r.replyTo, int(r.index))
+	answer := reply.To(e.ReplyTo, e.Index)
 	t.Goroutines.Go(func() {
 		defer t.receipts.waiting.Add(-1)
-		if outcome := t.awaitOutcome(ask); outcome.GetDigest() == digest && outcome.GetReceipt().GetPosition() > 0 {
+		if outcome := t.awaitOutcome(e.Ask); outcome.GetDigest() == e.Digest && outcome.GetReceipt().GetPosition() > 0 {
 			answer(outcome.Receipt)
 		} else {
-			answer(standIn)
+			answer(e.StandIn)
 		}
 	})
 	return true
 }
 
-func (t *table) awaitOutcome(ask *tesselv1.GetOutcomeRequest) *pb.Outcome {
+func (t *runner) awaitOutcome(ask *tesselv1.GetOutcomeRequest) *pb.Outcome {
 	ctx, cancel := context.WithTimeout(t.Ctx, receiptTime)
 	defer cancel()
 	select {

@@ -1,10 +1,10 @@
 package host
 
 import (
-	"errors"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host/actor"
 	"github.com/tessel-freight/tessel/internal/host/crashguard"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
@@ -22,19 +22,19 @@ const weighedAtOnce = 32
 // weigher is the goroutine that does those rounds.
 type weigher struct {
 	host *Host
-	// member is its place in a crew while it has a subject's turn, so that a move or a stop can hurry it.
-	member *member
+	// worker is its place in a crew while it has a subject's turn, so that a move or a stop can hurry it.
+	worker *worker
 	round  uint64
 	// owed is how long it must rest for the work that it has done.
 	owed time.Duration
 }
 
 func (h *Host) weighChanged() {
-	w := &weigher{host: h, member: newMember()}
+	w := &weigher{host: h, worker: newWorker()}
 	for syncx.Sleep(h.Ctx, weighEvery) {
 		w.round++
-		for _, t := range h.tables {
-			w.weighAll(t, &changedSubjects{weigher: w, table: t, ids: t.takeUnweighed()}, nil)
+		for _, t := range h.runners {
+			w.weighAll(t, &changedSubjects{weigher: w, runner: t, ids: t.takeUnweighed()}, nil)
 			w.weighAll(t, t.standbys.Changed(w.round), h.guard.Standbys)
 			h.standbys.Shed()
 		}
@@ -42,7 +42,7 @@ func (h *Host) weighChanged() {
 }
 
 // weighAll sets a mark, which may be nil, while it works.
-func (w *weigher) weighAll(t *table, list crashguard.States, marking *crashguard.StandbyMark) {
+func (w *weigher) weighAll(t *runner, list crashguard.States, marking *crashguard.StandbyMark) {
 	for next := 0; next < list.Len() && w.host.Ctx.Err() == nil; {
 		began := time.Now()
 		marking.Count(t.Number, 1)
@@ -57,13 +57,13 @@ func (w *weigher) weighAll(t *table, list crashguard.States, marking *crashguard
 }
 
 // weighLater runs under the lock, between the subject's turns.
-func (t *table) weighLater(a *incarnation) {
-	if a.tail.Changed && !a.unweighed {
-		a.unweighed, t.unweighed = true, append(t.unweighed, a.id)
+func (t *runner) weighLater(a *resident) {
+	if _, tail := a.State(); tail.Changed && !a.unweighed {
+		a.unweighed, t.unweighed = true, append(t.unweighed, a.ID)
 	}
 }
 
-func (t *table) takeUnweighed() (ids []string) {
+func (t *runner) takeUnweighed() (ids []string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	ids, t.unweighed = t.unweighed, make([]string, 0, len(t.unweighed))
@@ -73,12 +73,12 @@ func (t *table) takeUnweighed() (ids []string) {
 // changedSubjects lends the states of awake subjects, each in a turn of its own. A subject that is in one is listed again as that ends.
 type changedSubjects struct {
 	*weigher
-	table *table
-	ids   []string
+	runner *runner
+	ids    []string
 	// prints are those of the ids that were fetched last.
 	prints [weighedAtOnce]hashmap.Print
 	// how the present turn found its subject.
-	how ending
+	how actor.Ending
 }
 
 func (c *changedSubjects) Len() int             { return len(c.ids) }
@@ -92,18 +92,19 @@ func (c *changedSubjects) prefetch(ids []string) {
 	for i, id := range ids {
 		prints[i] = hashmap.OfString(id)
 	}
-	c.table.subjects.expect(prints)
+	c.runner.subjects.expect(prints)
 	for depth := range 2 {
 		for _, id := range prints {
-			if a := c.table.subjects.at(id); a != nil && !a.scheduled {
-				a.view.Prefetch(depth)
+			if a := c.runner.subjects.at(id); a != nil && !a.scheduled {
+				view, _ := a.State()
+				view.Prefetch(depth)
 			}
 		}
 	}
 }
 
 func (c *changedSubjects) Borrow(i int) *decide.View {
-	t, as := c.table, c.member
+	t, as := c.runner, c.worker
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if i%weighedAtOnce == 0 {
@@ -113,41 +114,41 @@ func (c *changedSubjects) Borrow(i int) *decide.View {
 	if a == nil {
 		return nil
 	}
-	if a.unweighed = false; a.scheduled || !a.tail.Changed || t.closed {
+	view, tail := a.State()
+	if a.unweighed = false; a.scheduled || !tail.Changed || t.closed {
 		return nil
 	}
-	if a.view == nil || !a.view.Whole() {
-		a.tail.Changed = false
+	if view == nil || !view.Whole() {
+		tail.Changed = false
 		return nil
 	}
-	if a.tail.SitsOut(a.id, c.round) {
+	if tail.SitsOut(a.ID, c.round) {
 		t.weighLater(a)
 		return nil
 	}
-	c.how = endWaiting
-	if a.idle && a.work == nil {
-		c.how = endBare
+	c.how = actor.EndWaiting
+	if a.idle && !a.Engaged() {
+		c.how = actor.EndBare
 	} else if a.idle {
-		c.how = endIdle
+		c.how = actor.EndIdle
 	}
 	t.claimTurn(a)
-	as.serving, as.turns, t.crew.members = a, as.turns+1, append(t.crew.members, as)
-	return a.view
+	as.serving, as.turns, t.workers.all = a, as.turns+1, append(t.workers.all, as)
+	return view
 }
 
 func (c *changedSubjects) GiveBack(_ int, snapshot *tesselv1.Snapshot, err error) {
-	t, as := c.table, c.member
-	a := as.serving
-	t.standbys.Stash(a.id, a.view, &a.tail, snapshot)
-	if a.tail.Measured(&a.kind.Size, snapshot, err); errors.Is(err, crashguard.ErrGivenUp) {
-		a.discard()
-		c.how = endReady
+	t, as := c.runner, c.worker
+	a, s := as.serving, t.takeScratch()
+	defer s.putBack()
+	view, tail := a.State()
+	t.standbys.Stash(a.ID, view, tail, snapshot)
+	if a.Measured(snapshot, err, &s.Scratch) {
+		c.how = actor.EndReady
 	}
-	a.weigh()
+	s.Flush(false)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	as.serving, t.crew.members = nil, without(t.crew.members, as)
-	kit := t.host.takeKit()
-	t.endClaim(a, c.how, kit)
-	t.host.kits.Put(kit)
+	as.serving, t.workers.all = nil, without(t.workers.all, as)
+	t.endClaim(a, c.how, s)
 }

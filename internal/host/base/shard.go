@@ -3,8 +3,10 @@ package base
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // Shard is a host's way to one shard.
@@ -43,3 +45,6 @@ func (s *Shard) Command(ctx context.Context, c *pb.Command) *pb.Result {
 func (s *Shard) Confirm(ctx context.Context, confirm *pb.Confirm) *pb.Result {
 	return s.Command(ctx, &pb.Command{Command: &pb.Command_Confirm{Confirm: confirm}})
 }
+
+// Backoff spaces the tries of a load or a lease that a shard has refused.
+var Backoff = syncx.Backoff{First: 2 * time.Millisecond, Last: time.Second}

@@ -1,9 +1,13 @@
 package load
 
 import (
+	"errors"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/host/crashguard"
 	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/host/kinds"
 )
 
 // Callers' steps queue behind snapshots. So while this many bytes of them are on their way, others are put off to their subjects' next steps.
@@ -34,4 +38,24 @@ func (t *Shard) SaveSnapshot(id string, snapshot *tesselv1.Snapshot) <-chan stru
 		close(answered)
 	})
 	return answered
+}
+
+// Snapshot saves one of a view, and begins its next tail. It reports whether the view may still be used.
+func (t *Shard) Snapshot(k *kinds.Kind, id string, view *decide.View, tail *decide.Tail) (usable bool) {
+	snapshot, err := t.guard.Encode(id, view)
+	if err != nil {
+		t.Log.Error("a subject cannot take a snapshot, so its restores grow slower", "subject", id, "error", err)
+		*tail = decide.Tail{Sized: true, StateBytes: tail.StateBytes, SnapshotBytes: 2 * tail.Bytes}
+		tail.Measured(&k.Size, nil, err)
+		return !errors.Is(err, crashguard.ErrGivenUp)
+	}
+	*tail = decide.TailAfter(snapshot)
+	t.standbys.Stash(id, view, tail, snapshot)
+	t.SaveSnapshot(id, snapshot)
+	return true
+}
+
+// Measure is as in package standby.
+func (t *Shard) Measure(k *kinds.Kind, id string, view *decide.View, tail *decide.Tail) (usable bool) {
+	return t.standbys.Measure(k, id, view, tail)
 }
