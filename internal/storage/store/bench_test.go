@@ -86,7 +86,7 @@ func (l *load) save(steps int) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var waits []time.Duration
-	var making, sealing, sealingFor time.Duration
+	var making, applying, sealing, sealingFor time.Duration
 	start, cpu, written := time.Now(), cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID), l.proc("io", "wchar:")
 	batches, lap := steps / *benchBatch, cpu
 	var tenths []int
@@ -94,9 +94,9 @@ func (l *load) save(steps int) {
 		before := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
 		// About Zipf's law with an exponent of 0.8.
 		batch := l.batch(i%benchShards, *benchWork, func() int { return int(math.Pow(l.random.Float64(), 5) * float64(l.perShard)) })
-		making += cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - before
-		began := time.Now()
+		made, began := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID), time.Now()
 		l.apply(i%benchShards, batch)
+		making, applying = making+made-before, applying+cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)-made
 		waits = append(waits, time.Since(began))
 		if *benchSeal {
 			before, began := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID), time.Now()
@@ -114,6 +114,7 @@ func (l *load) save(steps int) {
 	require.NoError(l, l.store.Close())
 	slices.Sort(waits)
 	l.ReportMetric(float64(cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-cpu-making)/float64(steps), "cpu-ns/step")
+	l.ReportMetric(float64(applying)/float64(steps), "apply-ns/step")
 	l.ReportMetric(float64(steps)/(time.Since(start)-making-sealingFor).Seconds(), "steps/s")
 	l.ReportMetric(float64(waits[len(waits)*999/1000].Microseconds()), "apply-p99.9-µs")
 	l.ReportMetric((l.proc("io", "wchar:")-written)/float64(steps), "written-B/step")
