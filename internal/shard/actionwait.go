@@ -10,7 +10,7 @@ import (
 // actionWait describes the barrier that stands longest, or returns nil.
 func (v *view) actionWait(h *head) *tesselv1.ActionWait {
 	var last *pb.Barrier
-	for _, barrier := range h.Barriers {
+	for _, barrier := range h.rare().Barriers {
 		if v.stands(barrier) && barrier.UntilMs > last.GetUntilMs() {
 			last = barrier
 		}

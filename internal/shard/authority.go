@@ -21,17 +21,18 @@ func Authority(tables Reader, subject string) (authority *pb.Authority, err erro
 	return authority, err
 }
 
-func (v *view) authority(row *pb.SubjectRow) *pb.Authority {
-	authority := &pb.Authority{Epoch: row.Epoch, PinnedTo: row.PinnedTo, LastPin: cmp.Or(row.PinnedTo, row.LastPin), Retired: row.Retired}
+func (v *view) authority(h *head) *pb.Authority {
+	pins := h.rare()
+	authority := &pb.Authority{Epoch: h.Epoch, PinnedTo: pins.PinnedTo, LastPin: cmp.Or(pins.PinnedTo, pins.LastPin), Retired: h.Retired}
 	if authority.LastPin != "" {
-		authority.PinEpoch = cmp.Or(row.PinEpoch, row.Epoch)
+		authority.PinEpoch = cmp.Or(pins.PinEpoch, h.Epoch)
 	}
-	switch run := v.run(row.Run); {
+	switch run := v.run(h.Run); {
 	case run == nil, run.Rebooted, run.KeepsPins:
 	case run.Ended:
 		authority.PinnedTo = ""
 	default:
-		authority.Holder, authority.Stale = &pb.Run{Id: row.Run, Host: run.Host}, run.Host.IsTractor() && v.unmarked(row)
+		authority.Holder, authority.Stale = &pb.Run{Id: h.Run, Host: run.Host}, run.Host.IsTractor() && v.unmarked(h)
 	}
 	return authority
 }
@@ -46,13 +47,13 @@ func (m *Machine) overtaken(subject string, seen *pb.Whereabouts) bool {
 	if seen == nil || checkSubject(subject) != nil {
 		return false
 	}
-	now := WhereaboutsOf(m.authority(m.head(subject).SubjectRow))
+	now := WhereaboutsOf(m.authority(m.head(subject)))
 	return now.Holder != seen.Holder || now.PinnedTo != seen.PinnedTo || now.LastPin != seen.LastPin
 }
 
 // deny answers a run that may not write, with who may.
 func (m *Machine) deny(h *head, run uint64, format string, args ...any) *pb.Result {
-	now := m.authority(h.SubjectRow)
+	now := m.authority(h)
 	result := &pb.Result{Verdict: pb.Verdict_FENCED, Epoch: now.Epoch, Holder: now.Holder.GetHost().GetName()}
 	if m.follows(denialsSayWhy) {
 		result.Rebooted, result.EpochFloor = m.run(run).GetRebooted(), m.restored.GetEpochFloor()
@@ -84,7 +85,7 @@ func (m *Machine) checkWriter(h *head, entry *tesselv1.Entry) *pb.Result {
 }
 
 func (m *Machine) checkBegin(h *head, entry *tesselv1.Entry) *pb.Result {
-	host, now, run := entry.Begin.Host, m.authority(h.SubjectRow), m.run(entry.Run)
+	host, now, run := entry.Begin.Host, m.authority(h), m.run(entry.Run)
 	last := m.lastEpoch(h)
 	if !host.IsTractor() || entry.Epoch > last+1 { // Only a stale chain goes on with the very next.
 		last = m.epochFloor(h)
@@ -122,42 +123,42 @@ func (v *view) oustedTractor(h *head) string {
 	if run := v.run(h.Run); run.GetHost().IsTractor() && !run.Rebooted {
 		return run.Host.Name
 	}
-	return h.Ouster.GetTractor()
+	return h.rare().Ouster.GetTractor()
 }
 
 func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
 	if h.InboxItems > 0 && entry.Begin.Host.IsTractor() && m.follows(actionsMayBeLong) && !m.mirrors {
 		m.inboxes.requeueScreened(h, m.run(h.Run).GetHost(), entry.Begin.Host)
 	}
-	now := m.authority(h.SubjectRow)
+	now := m.authority(h)
 	if now.Holder != nil {
 		m.runs.endRun(h.Run, &pb.RunRow{Host: now.Holder.Host, Ended: true, Stopped: !entry.Begin.Unvouched, Rebooted: true}, "the tractor started again")
 	}
 	if m.runs.register(entry.Run, entry.Begin.Host); entry.Begin.Host.IsTractor() {
 		m.recovery.stopAwaiting(h.subject, 0)
 	}
-	h.Epoch, h.Run, h.Ouster, h.AwaitsHost = entry.Epoch, entry.Run, nil, false
+	h.Epoch, h.Run, h.rare().Ouster, h.AwaitsHost = entry.Epoch, entry.Run, nil, false
 	if h.pin(now.PinnedTo); m.follows(pinsHaveEpochs) {
-		h.PinEpoch = now.PinEpoch // A pin of an earlier format has none yet.
+		h.rare().PinEpoch = now.PinEpoch // A pin of an earlier format has none yet.
 	}
 	if m.follows(firstTractorsGetNoTries) && m.heldByFirstRelease(h) {
 		m.parking.shelveTries(h)
 	}
-	h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool { return !m.stands(b) })
+	h.rare().Barriers = slices.DeleteFunc(h.rare().Barriers, func(b *pb.Barrier) bool { return !m.stands(b) })
 }
 
 // pin remembers a pin that ends, since that says whether a tractor is due the subject back.
 func (h *head) pin(to string) {
-	if h.LastPin = cmp.Or(h.PinnedTo, h.LastPin); to != "" {
-		h.LastPin = ""
+	if h.rare().LastPin = cmp.Or(h.rare().PinnedTo, h.rare().LastPin); to != "" {
+		h.rare().LastPin = ""
 	}
-	h.PinnedTo = to
+	h.rare().PinnedTo = to
 }
 
 func (m *Machine) vacate(h *head, pinTo string) {
 	h.Run, h.AwaitsHost = 0, pinTo != "" && m.follows(pinsHaveEpochs)
 	if h.pin(strings.Clone(pinTo)); h.AwaitsHost {
-		h.PinEpoch = m.lastEpoch(h)
+		h.rare().PinEpoch = m.lastEpoch(h)
 	}
 	m.retries.hastenAllOf(h.subject)
 	if h.pending() || pinTo != "" {
@@ -174,10 +175,10 @@ func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
 	case refused != nil:
 		return refuse(refused)
 	case c.Subject == "" && m.run(c.Run).GetEnded():
-		return m.deny(&head{SubjectRow: new(pb.SubjectRow)}, c.Run, "")
+		return m.deny(new(head), c.Run, "")
 	case c.Subject != "" && !m.holds(m.head(c.Subject), c.Run):
 		return m.deny(m.head(c.Subject), c.Run, "run %x does not hold %s", c.Run, c.Subject)
-	case c.Subject != "" && m.unmarked(m.head(c.Subject).SubjectRow):
+	case c.Subject != "" && m.unmarked(m.head(c.Subject)):
 		return m.recovery.denyStale(m.head(c.Subject))
 	}
 	if c.Enrols != nil && m.follows(runsEnrol) {

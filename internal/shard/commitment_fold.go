@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/inplace"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -60,7 +61,7 @@ type folder struct {
 	carded     int
 	unreadCard *SealedError
 	bytesRead  int
-	decoder    entryDecoder
+	decoder    inplace.Entry
 }
 
 type folded struct {
@@ -136,7 +137,7 @@ func (f *folder) seeks(position uint64) bool { return f.left > 0 && position <= 
 
 func (f *folder) read(link Link) {
 	f.bytesRead += len(link.Entry)
-	borrowed, err := f.decoder.decode(link.Entry)
+	borrowed, err := f.decoder.Decode(link.Entry)
 	if err != nil {
 		damaged("entry %d of %q: %v", link.Position, f.of.subject, err)
 	}

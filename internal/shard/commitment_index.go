@@ -50,17 +50,29 @@ func (k rowKey) unsettled(row *commitment.Record) rowKey {
 	return k.tag(byte(unsettledTable)).text(row.Commitment.Subject).number(row.Ordinal)
 }
 
+// releasedRun is the run under which the index of releases lists a commitment.
+func releasedRun(row *commitment.Record) (run uint64, listed bool) {
+	switch c := row.GetCommitment(); {
+	case !isUnsettled(row) || c.Release == nil:
+		return 0, false
+	case c.Acceptance != nil:
+		return outsideRun, !commitment.InDoubt.Has(c)
+	default:
+		return c.Release.Run, true
+	}
+}
+
 func (k rowKey) release(row *commitment.Record) rowKey {
-	if !isUnsettled(row) || row.Commitment.Release == nil {
+	run, listed := releasedRun(row)
+	if !listed {
 		return nil
 	}
-	c, run := row.Commitment, row.Commitment.Release.Run
-	if c.Acceptance != nil {
-		if run = outsideRun; commitment.InDoubt.Has(c) {
-			return nil
-		}
-	}
-	return k.tag(byte(releaseTable)).number(run).text(c.Subject).last(c.Id)
+	return k.tag(byte(releaseTable)).number(run).text(row.Commitment.Subject).last(row.Commitment.Id)
+}
+
+// hasRows is false for one that has folded, unless a key lists it.
+func hasRows(row *commitment.Record) bool {
+	return row != nil && (!isTransient(row) || isUnsettled(row) || listedKey(row) != "")
 }
 
 func deadlineKey(row *commitment.Record) rowKey {

@@ -1,20 +1,19 @@
 package shard
 
 import (
-	"bytes"
 	"iter"
+	"slices"
 	"unsafe"
 
 	"github.com/tessel-freight/tessel/internal/core/commitment"
-	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 const (
-	// mostUnwrittenBytes holds some 2,500 commitments. That is far more than a busy shard has under way, and takes a few milliseconds to write.
+	// mostUnwrittenBytes holds some 4,000 commitments. That is far more than a busy shard has under way, and takes a few milliseconds to write.
 	mostUnwrittenBytes = 2 << 20
-	// mostHeldBytes is the largest row that is held, so that one large promise does not put many others out.
+	// mostHeldBytes is the largest record that is held, so that one large promise does not put many others out.
 	mostHeldBytes = 4 << 10
 )
 
@@ -23,39 +22,43 @@ const (
 // A record is either unwritten, and has no rows at all, or is a copy of its row. So none has to remember what its rows say.
 type openCommitments struct {
 	// Both are by id. Only a faulty host gives two subjects the same, and then the second is not held.
-	unwritten cache[*unwrittenRecord]
-	written   cache[*heldRecord]
-	bySubject hashmap.Map[heldList]
+	unwritten, written hashmap.Map[*heldRecord]
+	bySubject          hashmap.Map[heldList]
 
+	// bytes counts the spare records too.
 	bytes, unwrittenBytes, room int
-	// dropped have left the table, but a draft may still point into them.
-	dropped []*unwrittenRecord
-	// next is on its way to the processor's cache.
-	next *unwrittenRecord
+	// now counts batches.
+	now uint32
+	// spare has records to be used again. A draft may still point into those from fresh on.
+	spare []*heldRecord
+	fresh int
 }
 
-// heldRecord has either encoded or unwritten.
 type heldRecord struct {
-	heldName
 	older, newer *heldRecord
-	ordinal      uint64
-	bytes        int
-	encoded      []byte
-	unwritten    *unwrittenRecord
-	sum          uint32
+	flat         flatCommitment
+	heldName
+	ordinal   uint64
+	sum, set  uint32
+	unwritten bool
 }
 
-// summed is all of a written record, and the text of an unwritten one.
-func (r *heldRecord) summed() []byte {
-	if r.unwritten != nil {
-		return r.unwritten.text
-	}
-	return r.encoded
+// bytes includes its share of the maps.
+func (r *heldRecord) bytes() int {
+	const inMaps = 2 * (2*unsafe.Sizeof(r.id) + unsafe.Sizeof(r) + unsafe.Sizeof(heldList{}))
+	return int(unsafe.Sizeof(*r)+inMaps) + cap(r.flat)
 }
 
-func (r *heldRecord) checked() *heldRecord {
-	checkCached(r.summed(), r.sum)
-	return r
+// in returns a record that is good until the table's next recycle.
+func (r *heldRecord) in(p *recordParts) *commitment.Record {
+	checkCached(r.flat, r.sum)
+	return p.unflatten(r.flat)
+}
+
+// clone returns a record that is its caller's own.
+func (r *heldRecord) clone() *commitment.Record {
+	checkCached(r.flat, r.sum)
+	return new(recordParts).unflatten(slices.Clone(r.flat))
 }
 
 type heldName struct{ subject, id hashmap.Print }
@@ -65,14 +68,6 @@ func nameOf(subject, id string) heldName {
 }
 
 func (h *head) nameOf(id string) heldName { return heldName{h.print, hashmap.OfString(id)} }
-
-// clone returns a record that is its caller's own.
-func (r *heldRecord) clone() *commitment.Record {
-	if r.checked().unwritten != nil {
-		return new(recordParts).decode(pb.Encode(&r.unwritten.record))
-	}
-	return new(recordParts).decode(bytes.Clone(r.encoded))
-}
 
 // heldList is those of one subject, in order of opening.
 type heldList struct {
@@ -122,13 +117,13 @@ func (t *openCommitments) withID(id hashmap.Print) *heldRecord {
 	if t == nil {
 		return nil
 	}
-	if r := t.unwritten.get(id); r != nil {
-		return (*r).checked()
+	r := t.unwritten.Get(id)
+	if r == nil {
+		if r = t.written.Get(id); r == nil {
+			return nil
+		}
 	}
-	if r := t.written.get(id); r != nil {
-		return (*r).checked()
-	}
-	return nil
+	return *r
 }
 
 func (t *openCommitments) of(subject hashmap.Print) heldList {
@@ -141,81 +136,77 @@ func (t *openCommitments) of(subject hashmap.Print) heldList {
 }
 
 // allUnwritten yields them in no order.
-func (t *openCommitments) allUnwritten() iter.Seq[*unwrittenRecord] {
-	return func(yield func(*unwrittenRecord) bool) {
-		if t == nil || t.unwrittenBytes == 0 {
+func (t *openCommitments) allUnwritten() iter.Seq[*heldRecord] {
+	return func(yield func(*heldRecord) bool) {
+		if t == nil {
 			return
 		}
-		for _, r := range t.unwritten.rows.From(hashmap.Print{}) {
-			if !yield(r.row.checked().unwritten) {
+		for _, r := range t.unwritten.From(hashmap.Print{}) {
+			if !yield(*r) {
 				return
 			}
 		}
 	}
 }
 
-func (t *openCommitments) unwrittenOf(subject string) (records []*unwrittenRecord) {
+func (t *openCommitments) unwrittenOf(subject string) (records []*heldRecord) {
 	for r := t.of(hashmap.OfString(subject)).oldest; r != nil; r = r.newer {
-		if r.unwritten != nil {
-			records = append(records, r.checked().unwritten)
+		if r.unwritten {
+			records = append(records, r)
 		}
 	}
 	return records
 }
 
-// prefetch starts to fetch a record, which has mostly left the processor's cache by the time that its call ends.
-func (t *openCommitments) prefetch(id hashmap.Print) {
-	if r := t.unwritten.get(id); r != nil {
-		prefetch.Value(*r)
+// prefetch starts to fetch a record, or at depth 1 its bytes. They have mostly left the processor's cache by the time that its call ends.
+func (t *openCommitments) prefetch(id hashmap.Print, depth int) {
+	switch r := t.withID(id); {
+	case r == nil:
+	case depth == 0:
+		prefetch.Value(r)
+	default:
+		prefetch.Bytes(r.flat)
 	}
 }
 
-// keepUnwritten holds a copy of a record that has no rows. If it cannot, the record must be written.
-func (t *openCommitments) keepUnwritten(name heldName, record *commitment.Record) bool {
-	if !commitment.Open.Has(record.Commitment) || doubtKey(record) != nil {
+// replace holds a copy of an unsettled record in place of old, which may be nil. If it cannot, it holds neither and returns false.
+func (t *openCommitments) replace(old *heldRecord, name heldName, record *commitment.Record, unwritten bool) bool {
+	if t.drop(old); t.withID(name.id) != nil {
 		return false
 	}
-	size := record.SizeVT()
-	if !t.takes(name, size) {
+	r := t.take()
+	flat := flatten(r.flat, record, min(t.room, mostHeldBytes))
+	if flat == nil {
 		return false
 	}
-	r := t.fresh()
-	if !r.copyFrom(record, size) {
-		r.free()
-		return false
+	r.flat, r.heldName, r.ordinal, r.sum, r.set, r.unwritten = flat, name, record.Ordinal, cachedSum(flat), t.now, unwritten
+	if t.bytes += r.bytes(); unwritten {
+		*t.unwritten.Add(name.id) = r
+		t.unwrittenBytes += r.bytes()
+	} else {
+		*t.written.Add(name.id) = r
 	}
-	t.unwritten.set(name.id, r)
-	t.unwrittenBytes += r.bytes
-	t.list(name, &r.heldRecord)
+	t.bySubject.Add(name.subject).insert(r)
 	return true
 }
 
-func (t *openCommitments) fresh() (r *unwrittenRecord) {
-	for r == nil {
-		r, t.next = t.next, unwrittenRecords.Get().(*unwrittenRecord)
+// take prefers the record that was dropped last, which is still in the processor's cache.
+func (t *openCommitments) take() *heldRecord {
+	if t.fresh == 0 {
+		return new(heldRecord)
 	}
-	prefetch.Value(t.next)
+	t.fresh--
+	r, last := t.spare[t.fresh], len(t.spare)-1
+	t.spare[t.fresh], t.spare[last] = t.spare[last], nil
+	t.spare, t.bytes = t.spare[:last], t.bytes-r.bytes()
 	return r
 }
 
-// keepWritten holds a copy of an unsettled commitment's row, if it fits.
-func (t *openCommitments) keepWritten(name heldName, ordinal uint64, encoded []byte) {
-	if t.takes(name, len(encoded)) {
-		r := &heldRecord{ordinal: ordinal, encoded: bytes.Clone(encoded)}
-		r.bytes = int(unsafe.Sizeof(*r)) + cap(r.encoded) + t.written.rows.BytesPerKey() + t.bySubject.BytesPerKey()
-		t.written.set(name.id, r)
-		t.list(name, r)
-	}
-}
-
-func (t *openCommitments) takes(name heldName, size int) bool {
-	return size <= min(t.room, mostHeldBytes) && t.withID(name.id) == nil
-}
-
-func (t *openCommitments) list(name heldName, r *heldRecord) {
-	r.heldName, r.sum = name, cachedSum(r.summed())
-	t.bySubject.Add(name.subject).insert(r)
-	t.bytes += r.bytes
+// markWritten follows the writing of an unwritten record's rows.
+func (t *openCommitments) markWritten(r *heldRecord) {
+	t.unwritten.Delete(r.id)
+	*t.written.Add(r.id), r.unwritten = r, false
+	t.unwrittenBytes -= r.bytes()
 }
 
 // drop forgets a record, or nil. It writes nothing.
@@ -223,35 +214,77 @@ func (t *openCommitments) drop(r *heldRecord) {
 	if r == nil {
 		return
 	}
-	if list := t.bySubject.Get(r.subject); list.count == 1 {
+	if r.older == nil && r.newer == nil {
 		t.bySubject.Delete(r.subject)
 	} else {
+		list := t.bySubject.Get(r.subject)
 		list.join(r.older, r.newer)
 		list.count--
+		r.older, r.newer = nil, nil
 	}
-	if t.bytes -= r.bytes; r.unwritten == nil {
-		t.written.rows.Delete(r.id)
-		return
-	}
-	t.unwritten.rows.Delete(r.id)
-	t.dropped, t.unwrittenBytes = append(t.dropped, r.unwritten), t.unwrittenBytes-r.bytes
-}
-
-// trim brings the table within its bounds. write must leave a record written.
-func (t *openCommitments) trim(write func(*unwrittenRecord)) {
-	for t.unwrittenBytes > min(t.room, mostUnwrittenBytes) {
-		write(*t.unwritten.get(t.unwritten.stalest()))
-	}
-	for t.bytes > t.room {
-		t.drop(*t.written.get(t.written.stalest()))
+	if t.spare = append(t.spare, r); r.unwritten {
+		t.unwritten.Delete(r.id)
+		t.unwrittenBytes -= r.bytes()
+	} else {
+		t.written.Delete(r.id)
 	}
 }
 
 // recycle lets the memory of dropped records be used again. No earlier draft may be used after it.
 func (t *openCommitments) recycle() {
-	for i, r := range t.dropped {
-		r.free()
-		t.dropped[i] = nil
+	for ; t.fresh < len(t.spare); t.fresh++ {
+		clear(t.spare[t.fresh].flat) // So a pointer that was kept goes wrong in every test, and not by chance.
 	}
-	t.dropped = t.dropped[:0]
+}
+
+// overflows reports whether trim has anything to do.
+func (t *openCommitments) overflows() bool {
+	return t.bytes > t.room || t.unwrittenBytes > mostUnwrittenBytes
+}
+
+// trim brings the table within its bounds. write must leave a record written.
+func (t *openCommitments) trim(write func(*heldRecord)) {
+	for t.unwrittenBytes > min(t.room, mostUnwrittenBytes) {
+		write(t.stalest(&t.unwritten))
+	}
+	for t.bytes > t.room {
+		if len(t.spare) == 0 {
+			t.drop(t.stalest(&t.written))
+		}
+		t.free(1)
+	}
+}
+
+// mostSpareRecords is about what one batch of a busy shard settles.
+const mostSpareRecords = 2048
+
+// beginBatch sets the table's bound, and lets the spare records dwindle unless they are used.
+func (t *openCommitments) beginBatch(room int) {
+	t.now, t.room = t.now+1, max(room, 0)
+	t.recycle()
+	t.free(max(min(len(t.spare), 1), len(t.spare)-mostSpareRecords))
+}
+
+// free leaves some spare records to the collector.
+func (t *openCommitments) free(count int) {
+	kept := len(t.spare) - count
+	for _, r := range t.spare[kept:] {
+		t.bytes -= r.bytes()
+	}
+	clear(t.spare[kept:])
+	t.spare, t.fresh = t.spare[:kept], min(t.fresh, kept)
+}
+
+// stalest picks a record to drop, as cache.stalest does.
+func (t *openCommitments) stalest(among *hashmap.Map[*heldRecord]) (stalest *heldRecord) {
+	seen := 0
+	for _, r := range among.From(hashmap.Random()) {
+		if stalest == nil || t.now-(*r).set >= t.now-stalest.set {
+			stalest = *r
+		}
+		if seen++; seen == evictionSample {
+			break
+		}
+	}
+	return stalest
 }

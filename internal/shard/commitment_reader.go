@@ -81,8 +81,8 @@ func (r commitmentReader) releasedTo(run uint64, subject string) (rows []*commit
 		return true
 	})
 	for _, held := range r.open.unwrittenOf(subject) {
-		if held.isReleasedTo(run) {
-			rows = append(rows, held.clone())
+		if row := held.clone(); isReleasedTo(row, run) {
+			rows = append(rows, row)
 		}
 	}
 	slices.SortFunc(rows, func(a, b *commitment.Record) int { return strings.Compare(a.Commitment.Id, b.Commitment.Id) })
@@ -92,17 +92,19 @@ func (r commitmentReader) releasedTo(run uint64, subject string) (rows []*commit
 // owing lists the subjects for which releasedTo has any, in order.
 func (r commitmentReader) owing(run uint64) []string {
 	subjects := r.rows.subjectsIn(releaseTable.key().number(run))
+	var parts recordParts
 	for held := range r.open.allUnwritten() {
-		if held.isReleasedTo(run) {
-			subjects = append(subjects, strings.Clone(held.commitment.Subject))
+		if row := held.in(&parts); isReleasedTo(row, run) {
+			subjects = append(subjects, strings.Clone(row.Commitment.Subject))
 		}
 	}
 	slices.Sort(subjects)
 	return slices.Compact(subjects)
 }
 
-func (r *unwrittenRecord) isReleasedTo(run uint64) bool {
-	return r.commitment.Release != nil && r.commitment.Release.Run == run
+func isReleasedTo(row *commitment.Record, run uint64) bool {
+	listedUnder, listed := releasedRun(row)
+	return listed && listedUnder == run
 }
 
 func (r commitmentReader) count(now *timestamppb.Timestamp) Owed {

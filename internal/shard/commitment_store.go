@@ -2,6 +2,7 @@ package shard
 
 import (
 	"strings"
+	"unsafe"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
@@ -22,6 +23,8 @@ type commitmentStore struct {
 	// refillFrom is how far the unsettled commitments have been read since the machine was opened. It is nil at the end.
 	refillFrom rowKey
 	shedding   shedding
+	// writing is for the record that is being written back.
+	writing recordParts
 }
 
 // expect is a hint that a commitment will be changed shortly. It returns what openCommitments.prefetch needs, a little later.
@@ -30,20 +33,17 @@ func (s *commitmentStore) expect(step *preparedStep, change *commitment.Change) 
 		s.out.out.Expect(s.out.lendKey(keyRoom().commitment(commitmentTable, step.Subject, change.Id)))
 	}
 	id := hashmap.OfString(change.Id)
-	s.open.unwritten.rows.Expect(id)
-	s.open.written.rows.Expect(id)
+	s.open.unwritten.Expect(id)
+	s.open.written.Expect(id)
 	s.open.bySubject.Expect(step.print)
 	return id
 }
 
 // borrow is find without a copy. The record must not be changed, and is good until the next draft.
-func (s *commitmentStore) borrow(h *head, id string, room *recordRoom) *commitment.Record {
-	switch held := s.open.get(h.nameOf(id)); {
-	case held == nil:
-	case held.unwritten != nil:
-		return &held.unwritten.record
-	default:
-		return room.records.take().decode(held.encoded)
+func (s *commitmentStore) borrow(d *draft, id string) *commitment.Record {
+	h := d.head
+	if held := s.open.get(d.nameOf(id)); held != nil {
+		return held.in(d.room.before.reuse())
 	}
 	encoded, found := s.rows.get(keyRoom().commitment(commitmentTable, h.subject, id))
 	if !found && h.hasReached(id) {
@@ -54,7 +54,7 @@ func (s *commitmentStore) borrow(h *head, id string, room *recordRoom) *commitme
 	if !found {
 		return nil
 	}
-	return room.records.take().decode(encoded)
+	return d.room.before.reuse().decode(encoded)
 }
 
 // commit stores what a step has drafted.
@@ -68,7 +68,7 @@ func (s *commitmentStore) commit(d *draft) {
 		if s.folds() {
 			s.classify(h, e.before, e.after)
 		}
-		s.store(h, e.before, e.after)
+		s.store(h, d.nameOf(e.name), e.before, e.after)
 		s.moveRetry(d, e)
 		s.listContradiction(e.before.GetCommitment().GetContradiction(), e.after.Commitment)
 		floorLeft = floorLeft || e.after.Ordinal == h.UnsettledFloor+1 && !isUnsettled(e.after)
@@ -85,15 +85,18 @@ func (s *commitmentStore) commit(d *draft) {
 // addRejected lists a commitment that was opened in a rejected step.
 func (s *commitmentStore) addRejected(h *head, opening *commitment.Change, entry *tesselv1.Entry) {
 	c := commitment.Rejected(h.subject, opening, entry)
-	s.store(h, nil, &commitment.Record{Commitment: c, Ordinal: h.Opened + 1, OpenedUnixNs: s.openingTime(entry)})
+	s.store(h, h.nameOf(c.Id), nil, &commitment.Record{Commitment: c, Ordinal: h.Opened + 1, OpenedUnixNs: s.openingTime(entry)})
 	s.raiseUnsettledFloor(h)
 }
 
 // store replaces a record, or nil, by another.
-func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
+func (s *commitmentStore) store(h *head, name heldName, before, after *commitment.Record) {
 	c := after.Commitment
-	s.out.note(commitmentTable, h.subject, c.Id, after.Ordinal, uint64(commitment.PhaseOf(c)), uint64(c.State), c.Release.GetPosition(), after.FoldBefore)
-	s.alarms.move(deadlineKey(before), deadlineKey(after), 0)
+	id := subject.HashOf(c.Id)
+	s.out.noteHashed(commitmentTable, h.hashed, id, after.Ordinal, uint64(commitment.PhaseOf(c)), uint64(c.State), c.Release.GetPosition(), after.FoldBefore)
+	if c.Promise.GetDeadline() != nil {
+		s.alarms.move(deadlineKey(before), deadlineKey(after), 0)
+	}
 	if commitment.Timed(c.Promise) && s.follows(startsHaveTerms) {
 		s.alarms.moveTerms(before, after)
 	}
@@ -104,38 +107,42 @@ func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
 		h.Opened = after.Ordinal
 	}
 	if !isUnsettled(after) {
-		s.applied.Settled = append(s.applied.Settled, subject.HashOf(c.Id))
+		s.applied.Settled = append(s.applied.Settled, id)
 		s.shedLater(after)
 	}
 	if listedKey(after) != listedKey(before) {
 		s.history.keys.count()
 	}
-	name, written := h.nameOf(c.Id), before
-	held := s.open.get(name)
-	switch s.open.drop(held); {
-	case held == nil || held.unwritten == nil:
+	held, written := s.open.get(name), before
+	switch {
+	case held == nil || !held.unwritten:
 	case c.IdempotencyKey != before.Commitment.IdempotencyKey:
 		s.writeRows(nil, before) // It stays listed under its earlier key.
 	default:
 		written = nil
 	}
-	if written != nil || !s.defers() || !s.open.keepUnwritten(name, after) {
-		s.write(name, written, after)
-	}
-	s.open.trim(s.writeUnwritten)
+	s.replace(held, name, written, after, written == nil && s.defers())
 }
 
-// write is writeRows, and holds a copy of a row that is unsettled.
-func (s *commitmentStore) write(name heldName, before, after *commitment.Record) {
-	if encoded := s.writeRows(before, after); isUnsettled(after) {
-		s.open.keepWritten(name, after.Ordinal, encoded)
+// replace holds a record in place of another, or of nil, while it is unsettled. Unless that may do instead, it turns the rows of written into its own.
+func (s *commitmentStore) replace(held *heldRecord, name heldName, written, after *commitment.Record, mayDefer bool) {
+	// The index of doubts is read without a write-back.
+	deferred := mayDefer && commitment.Open.Has(after.Commitment) && after.Orphaned == ""
+	if isUnsettled(after) {
+		deferred = s.open.replace(held, name, after, deferred) && deferred
+	} else {
+		s.open.drop(held)
 	}
+	if !deferred && (written != nil || hasRows(after)) {
+		s.writeRows(written, after)
+	}
+	s.trim()
 }
 
-// writeRows turns the rows of one record, or of none, into those of another. It returns the record as rowWriter.encode does.
-func (s *commitmentStore) writeRows(before, after *commitment.Record) []byte {
+// writeRows turns the rows of one record, or of none, into those of another.
+func (s *commitmentStore) writeRows(before, after *commitment.Record) {
 	c := after.Commitment
-	id := []byte(c.Id)
+	id := unsafe.Slice(unsafe.StringData(c.Id), len(c.Id))
 	if key := listedKey(after); key != listedKey(before) {
 		s.out.put(s.history.keys.place(keyRoom(), keyedTable.of(key).text(c.Subject).number(after.Ordinal)), id)
 	}
@@ -147,18 +154,14 @@ func (s *commitmentStore) writeRows(before, after *commitment.Record) []byte {
 	if c.Promise.GetDestination() != "" && s.indexesDestinations {
 		s.out.moveIndex(keyRoom().destination(before), keyRoom().destination(after), id)
 	}
-	from, to := keyRoom().record(before), keyRoom().record(after)
-	if to == nil {
+	switch from, to := keyRoom().record(before), keyRoom().record(after); {
+	case to == nil:
 		s.out.reindex(from, nil, nil)
-		return nil
+	case string(from) == string(to):
+		s.out.write(to, after)
+	default:
+		s.out.moveIndex(from, to, s.out.encode(after))
 	}
-	encoded := s.out.encode(after)
-	if string(from) == string(to) {
-		s.out.put(to, encoded)
-	} else {
-		s.out.moveIndex(from, to, encoded)
-	}
-	return encoded
 }
 
 // amend stores a record whose change is in no journal, which makes it lasting. No index may show that change.
@@ -167,14 +170,13 @@ func (s *commitmentStore) amend(row *commitment.Record) {
 	name, written := nameOf(c.Subject, c.Id), &commitment.Record{Commitment: new(tesselv1.Commitment)}
 	commitment.CopyRecord(written, row)
 	held := s.open.get(name)
-	if s.open.drop(held); held != nil && held.unwritten != nil {
+	if held != nil && held.unwritten {
 		written = nil
 	}
 	makeLasting(row)
 	s.shedLater(row)
 	s.out.noteRow(keyRoom().record(row), s.out.encode(row))
-	s.write(name, written, row)
-	s.open.trim(s.writeUnwritten)
+	s.replace(held, name, written, row, false)
 }
 
 // amendUnsettled amends each of a subject's unsettled commitments that change reports to have changed.

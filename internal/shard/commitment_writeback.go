@@ -14,19 +14,22 @@ func (s *commitmentStore) writeBack(scope Scope) {
 	}
 }
 
-func (s *commitmentStore) writeUnwritten(r *unwrittenRecord) {
-	s.open.drop(&r.heldRecord)
-	s.write(r.heldName, nil, &r.record)
+func (s *commitmentStore) writeUnwritten(r *heldRecord) {
+	s.writeRows(nil, r.in(&s.writing))
+	s.open.markWritten(r)
+}
+
+func (s *commitmentStore) trim() {
+	if s.open.overflows() {
+		s.open.trim(s.writeUnwritten)
+	}
 }
 
 // beginBatch sets the table's bound.
 func (s *commitmentStore) beginBatch(room int) {
-	s.open.unwritten.now++
-	s.open.written.now++
-	s.open.room = max(room, 0)
+	s.open.beginBatch(room)
 	s.refill()
-	s.open.trim(s.writeUnwritten)
-	s.open.recycle()
+	s.trim()
 }
 
 // refillRows is how many commitments a batch may wait for the disk to read.
@@ -47,7 +50,7 @@ func (s *commitmentStore) refill() {
 		left--
 		subject, _ := cutText(key[1:])
 		if row := s.find(subject, string(id)); row != nil {
-			s.open.keepWritten(nameOf(subject, string(id)), row.Ordinal, s.out.encode(row))
+			s.open.replace(nil, nameOf(subject, string(id)), row, false)
 		}
 		return true
 	})

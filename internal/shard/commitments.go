@@ -5,6 +5,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // facts is what the rules of commitments need to know of the step.
@@ -13,7 +14,15 @@ func (d *draft) facts() commitment.Step {
 }
 
 func (s *commitmentStore) edit(d *draft, id string) *edit[commitment.Record] {
-	return d.commitments.touch(id, func() *commitment.Record { return s.borrow(d.head, id, d.room) })
+	return d.commitments.touch(id, func() *commitment.Record { return s.borrow(d, id) })
+}
+
+// nameOf spares the first commitment that a step changes a second hash.
+func (d *draft) nameOf(id string) heldName {
+	if d.changed != (hashmap.Print{}) && id == d.entry.Commitments[0].Id {
+		return heldName{d.head.print, d.changed}
+	}
+	return d.head.nameOf(id)
 }
 
 // draft checks a step's changes, and works out the records that they leave. It changes nothing.
@@ -33,7 +42,7 @@ func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
 			return refused
 		}
 		s.traceDoubt(d.room.editable(e), change)
-		commitment.Apply(e.after, d.room.releases.take(), d.head.subject, change, d.entry)
+		commitment.Apply(e.after, d.room.made.reuse(), d.head.subject, change, d.entry)
 		if !s.follows(handBacksAreNoted) {
 			e.after.Commitment.HandedBack = false
 		}

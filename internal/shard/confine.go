@@ -41,7 +41,7 @@ func (m *Machine) confineUpload(u *pb.Upload) *tesselv1.Refusal {
 	}
 	for _, raw := range u.Entries {
 		// An entry that cannot be decoded is neither saved nor kept.
-		if entry, err := m.spare.entry.decode(raw); err == nil {
+		if entry, err := m.spare.entry.Decode(raw); err == nil {
 			if refused := m.confineEntry(u.Tractor, entry); refused != nil {
 				return refused
 			}

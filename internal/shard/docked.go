@@ -52,9 +52,9 @@ func (m *Machine) oustDocked(h *head, runs []*pb.Run, t *pb.Takeover) {
 				calls = append(calls, aboutCall(c.Id, c.Release))
 			}
 		}
-		earlier := len(h.Barriers)
+		earlier := len(h.rare().Barriers)
 		m.runs.orphanReleases(h, run.Id, m.live[run.Id], t.Reason, t.Stopped)
-		for _, barrier := range h.Barriers[earlier:] {
+		for _, barrier := range h.rare().Barriers[earlier:] {
 			barrier.Calls = calls
 		}
 	}
@@ -71,17 +71,17 @@ func aboutCall(id string, release *tesselv1.Release) topic {
 // endCall takes a report as word that a call is over, though it may be no news of the commitment.
 // A run that has handed over starts nothing new, so after its last call there is nothing to wait for.
 func (m *Machine) endCall(h *head, report *tesselv1.Report) {
-	if len(h.Barriers) == 0 || report.Release == nil {
+	if len(h.rare().Barriers) == 0 || report.Release == nil {
 		return
 	}
 	call := aboutCall(report.Commitment, report.Release)
-	for i, barrier := range h.Barriers {
+	for i, barrier := range h.rare().Barriers {
 		at := slices.IndexFunc(barrier.Calls, func(awaited []byte) bool { return string(awaited) == string(call) })
 		if at < 0 || barrier.Run != report.Release.Run {
 			continue
 		}
 		if barrier.Calls = slices.Delete(barrier.Calls, at, at+1); len(barrier.Calls) == 0 {
-			h.Barriers = slices.Delete(h.Barriers, i, i+1)
+			h.rare().Barriers = slices.Delete(h.rare().Barriers, i, i+1)
 		}
 		m.save(h)
 		return

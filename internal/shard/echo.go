@@ -100,7 +100,7 @@ func (c *common) echoDate(d *draft) int64 {
 
 // latestEcho is the latest date that a subject's echo can have had. If none is known, it is that of a restore just now.
 func (c *common) latestEcho(h *head) int64 {
-	return cmp.Or(max(h.LatestEchoUnixMs, c.restored.GetUntilUnixMs()), c.wallUnixMS+RestoreSlack.Milliseconds())
+	return cmp.Or(max(h.rare().LatestEchoUnixMs, c.restored.GetUntilUnixMs()), c.wallUnixMS+RestoreSlack.Milliseconds())
 }
 
 // setBy is SetBy for the shard's own row.
@@ -119,7 +119,7 @@ func (sc *timerStore) setBy(d *draft, timer *tesselv1.Timer) *tesselv1.SetTimer 
 // since the holder's own copy may have none left.
 func (sc *timerStore) firedTimer(h *head, name string, setAt uint64) *tesselv1.InboxItem {
 	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: name, SetAt: setAt}}}
-	if setAt <= h.OlderEchoAt {
+	if setAt <= h.rare().OlderEchoAt {
 		item.EchoMs, item.EchoUntilUnixMs = EchoIn(read[tesselv1.SetTimer](sc.view, timerKey(h.subject, name))).Fields()
 	}
 	return item
@@ -148,20 +148,20 @@ func (e Echo) outlivedAt(unixMS int64) bool {
 // noteItemsEcho keeps the date of an echo that comes to a subject. One that has none is from a restore before now.
 func (ib *inboxStore) noteItemsEcho(h *head, item *tesselv1.InboxItem) {
 	if ib.follows(echoesAreDated) && item.EchoMs > 0 {
-		h.LatestEchoUnixMs = max(h.LatestEchoUnixMs, cmp.Or(item.EchoUntilUnixMs, ib.wallUnixMS+RestoreSlack.Milliseconds()))
+		h.rare().LatestEchoUnixMs = max(h.rare().LatestEchoUnixMs, cmp.Or(item.EchoUntilUnixMs, ib.wallUnixMS+RestoreSlack.Milliseconds()))
 	}
 }
 
 // noteStepsEcho finds a date for an echo that came before the site kept any, so that its loop can be outlived.
 func (m *Machine) noteStepsEcho(d *draft) {
-	if m.undated(d.entry) && d.head.LatestEchoUnixMs == 0 {
-		d.head.LatestEchoUnixMs = m.latestEcho(d.head)
+	if m.undated(d.entry) && d.head.rare().LatestEchoUnixMs == 0 {
+		d.head.rare().LatestEchoUnixMs = m.latestEcho(d.head)
 	}
 }
 
 // rulingDate is no earlier than the date that any of a subject's commitments has, or had before an older tractor dropped it.
 func (m *Machine) rulingDate(h *head) int64 {
-	date := max(h.LatestEchoUnixMs, m.restored.GetUntilUnixMs())
+	date := max(h.rare().LatestEchoUnixMs, m.restored.GetUntilUnixMs())
 	m.commitments.unsettled(h, func(row *commitment.Record) bool {
 		date = max(date, row.Commitment.EchoUntilUnixMs)
 		return true
@@ -203,9 +203,9 @@ const rulingMomentMS = 10_000
 
 // endsOnArrival reports whether a ruling makes new work of a message. One that is sent again after a restore is in no loop.
 func (m *Machine) endsOnArrival(h *head, parcel *pb.Parcel, echo Echo) bool {
-	since := m.wallUnixMS - h.EchoEndedUnixMs
-	return h.EchoEndedUnixMs != 0 && h.EchoEndedIn == m.era() && 0 <= since && since < rulingMomentMS &&
-		echo.outlivedAt(h.EchoEndedUnixMs) && !m.recovery.resent(parcel)
+	since := m.wallUnixMS - h.rare().EchoEndedUnixMs
+	return h.rare().EchoEndedUnixMs != 0 && h.rare().EchoEndedIn == m.era() && 0 <= since && since < rulingMomentMS &&
+		echo.outlivedAt(h.rare().EchoEndedUnixMs) && !m.recovery.resent(parcel)
 }
 
 // countEchoes says what a ruling would end, and what not. Inbox items come before it, so it meets what they leave behind.
@@ -263,7 +263,7 @@ func (m *Machine) postEchoEnding(p *pb.Post) *pb.Result {
 	if result.EchoesEnding > m.endingAlready(h, ruling) {
 		m.inboxes.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: ruling}})
 	}
-	h.EchoEndedUnixMs, h.EchoEndedIn = ruling.UnixMs, m.era()
+	h.rare().EchoEndedUnixMs, h.rare().EchoEndedIn = ruling.UnixMs, m.era()
 	m.save(h)
 	return result
 }

@@ -21,8 +21,9 @@ func (m *Machine) SpoilCache(which string) {
 	case "timers":
 		spoil(&m.timerCache.held, func(rows *[]timerRow) { (*rows)[0].value[4] ^= 1 })
 	case "commitments":
-		spoil(&m.commitments.open.written, func(r **heldRecord) { (*r).encoded[len((*r).encoded)/2] ^= 1 })
-		spoil(&m.commitments.open.unwritten, func(r **unwrittenRecord) { (*r).text[len((*r).text)-1] ^= 1 })
+		for _, list := range m.commitments.open.bySubject.From(hashmap.Print{}) {
+			list.oldest.flat[len(list.oldest.flat)/2] ^= 1
+		}
 	}
 }
 

@@ -58,7 +58,7 @@ func (rc *recovery) noteCut(d *draft) {
 	}
 	cut := &pb.Parcel{Position: d.entry.Position, Era: rc.restored.GetEpochFloor(), Leaps: pb.Leaps(rc.term)}
 	// After a marking, what may be uploaded again is an echo, and all else is new.
-	cut.Resumed = d.byTractor && (d.entry.Begin == nil || d.rebooted != 0) && !rc.unmarked(h.SubjectRow)
+	cut.Resumed = d.byTractor && (d.entry.Begin == nil || d.rebooted != 0) && !rc.unmarked(h)
 	cut.SettlesSoundly = d.byTractor && rc.follows(staleStepsSettleSoundly)
 	rc.write(cutsKey(h.subject), &pb.Marks{Last: append(rc.cuts(h.subject), cut)})
 	if h.Forcings = rc.forcings; onlyRecords(d.entry) {

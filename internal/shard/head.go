@@ -4,18 +4,20 @@ import (
 	"errors"
 
 	"github.com/tessel-freight/tessel/internal/core/chain"
-	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // head is a subject's row and the end of its journal.
 type head struct {
-	*pb.SubjectRow
 	tip
 	subject string
 	print   hashmap.Print
+	// hashed stands for the subject in the trail, which a print cannot since it differs between processes.
+	hashed subject.Hash
 	// saved is its listing when it was last saved, so that only changes are written.
 	saved listing
+	flatSubject
 }
 
 // head returns a subject's head, which is at position 0 if it does not exist.
@@ -23,22 +25,19 @@ type head struct {
 func (v *view) head(subject string) *head { return v.headOf(subject, hashmap.OfString(subject)) }
 
 func (v *view) headOf(subject string, key hashmap.Print) *head {
-	h, fresh := v.heads.take(subject, key)
-	if !fresh {
-		return h
-	}
-	if !v.heads.recall(h) {
+	h := v.heads.recall(subject, key)
+	if h == nil {
+		h = v.heads.take(subject, key)
 		v.readHead(h)
 	}
-	h.saved = h.listing()
 	return h
 }
 
 func (v *view) readHead(h *head) {
 	row, _ := v.get(subjectTable.key().last(h.subject))
-	h.decode(row)
+	h.parse(row)
 	if h.Epoch == 0 {
-		h.hash = chain.Origin(h.subject)
+		h.position, h.hash = 0, chain.Origin(h.subject)
 	} else {
 		var err error
 		h.position, h.hash, err = v.tables.Head(h.subject)
@@ -48,25 +47,22 @@ func (v *view) readHead(h *head) {
 		}
 	}
 	h.row.set(row)
+	h.saved = h.listing()
 	v.heads.keep(h)
 }
 
-func (h *head) decode(row []byte) {
-	if err := h.UnmarshalVT(row); err != nil {
-		damaged("the row of %q: %v", h.subject, err)
-	}
-}
-
-func (v *view) subjectRow(subject string) *pb.SubjectRow {
+// subjectRow returns a head that is only for reading, and lacks the end of the journal.
+func (v *view) subjectRow(subject string) *head {
+	h := &head{subject: subject}
 	if v.heads != nil {
 		if cached := v.heads.cached.get(hashmap.OfString(subject)); cached != nil {
-			return decode[pb.SubjectRow](cached.row.bytes[:cached.row.size])
+			h.parse(cached.row.bytes[:cached.row.size])
+			return h
 		}
 	}
-	if row := read[pb.SubjectRow](v, subjectTable.key().last(subject)); row != nil {
-		return row
-	}
-	return new(pb.SubjectRow)
+	row, _ := v.get(subjectTable.key().last(subject))
+	h.parse(row)
+	return h
 }
 
 // pending reports whether the subject has work for a holder.
@@ -76,7 +72,8 @@ func (h *head) listing() listing { return listing{h.Run, h.pending()} }
 
 // save stores a head's row and brings the indexes into line with it.
 func (c *common) save(h *head) {
-	row, change := c.encode(h.SubjectRow), relisting{h.saved, h.listing()}
+	c.heads.encoded = h.appendTo(c.heads.encoded[:0])
+	row, change := c.heads.encoded, relisting{h.saved, h.listing()}
 	c.noteRow(subjectTable.key().last(h.subject), row)
 	if h.row.size == 0 && len(row) > 0 {
 		c.put(nameTable.key().last(h.subject), nil)

@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/internal/core/chain"
-	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
@@ -43,10 +43,11 @@ type heads struct {
 	cached deferring[tip, relisting]
 	out    *rowWriter
 	// A command has one copy of each head. Most need only the first, whose memory is reused.
-	first    head
-	firstRow pb.SubjectRow
-	others   map[string]*head
-	names    strings.Builder
+	first      head
+	firstTaken bool
+	others     map[hashmap.Print]*head
+	names      strings.Builder
+	encoded    []byte
 }
 
 func newHeads(out *rowWriter) *heads {
@@ -83,50 +84,50 @@ func (hs *heads) clone(subject string) string {
 	return hs.names.String()[hs.names.Len()-len(subject):]
 }
 
-// take returns the present command's copy of a head, which is empty if it is fresh.
-func (hs *heads) take(subject string, key hashmap.Print) (h *head, fresh bool) {
+// recall returns the present command's copy of a head, or nil if that would have to be read.
+func (hs *heads) recall(subject string, key hashmap.Print) *head {
 	switch {
 	case hs == nil:
-		return &head{SubjectRow: new(pb.SubjectRow), subject: subject}, true
-	case hs.first.SubjectRow == nil:
-		hs.firstRow = pb.SubjectRow{}
-		h = &hs.first
-		*h = head{}
-		h.SubjectRow, h.subject = &hs.firstRow, hs.clone(subject)
-	case hs.first.subject == subject:
-		return &hs.first, false
-	case hs.others[subject] != nil:
-		return hs.others[subject], false
+		return nil
+	case !hs.firstTaken:
+	case hs.first.print == key:
+		return &hs.first
+	case hs.others[key] != nil:
+		return hs.others[key]
+	}
+	cached := hs.cached.get(key)
+	if cached == nil {
+		return nil
+	}
+	h := hs.take(subject, key)
+	h.tip = *cached
+	h.parse(cached.row.bytes[:cached.row.size])
+	h.saved = h.listing()
+	return h
+}
+
+// take returns memory for a head that the present command has not had yet. Only its names are set.
+func (hs *heads) take(name string, key hashmap.Print) (h *head) {
+	switch {
+	case hs == nil:
+		return &head{subject: name, hashed: subject.HashOf(name)}
+	case !hs.firstTaken:
+		h, hs.firstTaken = &hs.first, true
 	default:
 		if hs.others == nil {
-			hs.others = make(map[string]*head)
+			hs.others = make(map[hashmap.Print]*head)
 		}
-		h = &head{SubjectRow: new(pb.SubjectRow), subject: hs.clone(subject)}
-		hs.others[h.subject] = h
+		h = new(head)
+		hs.others[key] = h
 	}
-	h.print = key
-	return h, true
+	h.subject, h.print, h.hashed = hs.clone(name), key, subject.HashOf(name)
+	return h
 }
 
-func (hs *heads) endCommand() { hs.first.SubjectRow, hs.others = nil, nil }
-
-// exists reports whether a subject is known to have a journal.
-func (hs *heads) exists(key hashmap.Print) bool {
-	cached := hs.cached.get(key)
-	return cached != nil && cached.position > 0
-}
-
-// recall fills in a fresh head, if it is cached.
-func (hs *heads) recall(h *head) bool {
-	if hs == nil {
-		return false
+func (hs *heads) endCommand() {
+	if hs.firstTaken = false; hs.others != nil {
+		hs.others = nil
 	}
-	cached := hs.cached.get(h.print)
-	if cached != nil {
-		h.tip = *cached
-		h.decode(h.row.bytes[:h.row.size])
-	}
-	return cached != nil
 }
 
 // keep follows each change of a head's tip.

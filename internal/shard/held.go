@@ -15,7 +15,7 @@ func (v *view) listHeld(q *pb.ListHeld) *pb.Answer {
 		held.Subjects, held.More = v.subjectsUnder(heldTable.key().number(q.Run), q.After, pageOf(0))
 	}
 	for _, subject := range held.Subjects {
-		if v.subjectRow(subject).PinnedTo != "" {
+		if v.subjectRow(subject).rare().PinnedTo != "" {
 			held.Pinned = append(held.Pinned, subject)
 		}
 	}
@@ -23,7 +23,7 @@ func (v *view) listHeld(q *pb.ListHeld) *pb.Answer {
 		for _, row := range v.commitments.releasedTo(q.GetRun(), subject) {
 			// One in doubt may stay unsettled for days, and loses nothing if its run stops.
 			c := row.Commitment
-			reported := run.GetYielded() && v.reported(&head{subject: subject, SubjectRow: v.subjectRow(subject)}, c)
+			reported := run.GetYielded() && v.reported(v.subjectRow(subject), c)
 			if commitment.Open.Has(c) && !reported {
 				held.Releases++
 			}

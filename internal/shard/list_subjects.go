@@ -116,7 +116,7 @@ func nextMatch(id string, q *tesselv1.ListSubjectsRequest) string {
 func (v *view) summary(subject string) *tesselv1.SubjectSummary {
 	h, labels := v.head(subject), v.labelsOf(subject)
 	return &tesselv1.SubjectSummary{
-		Subject: subject, Epoch: h.Epoch, Holder: v.authority(h.SubjectRow).Holder.GetHost(), Position: h.position,
+		Subject: subject, Epoch: h.Epoch, Holder: v.authority(h).Holder.GetHost(), Position: h.position,
 		OwesCount: uint32(h.UnsettledItems), InboxCount: uint32(h.InboxItems), RejectedCount: h.RejectedSteps, Retired: h.Retired,
 		Labels: LabelMap(labels), Due: labels.GetDue(),
 	}

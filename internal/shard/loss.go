@@ -144,7 +144,7 @@ func (v *view) tractorsWithLostReleases(row *pb.LossRow) (awaited []*tesselv1.Aw
 		subjects[subject] = true
 	}
 	for _, subject := range slices.Sorted(maps.Keys(subjects)) {
-		for _, b := range slices.Backward(v.subjectRow(subject).GetBarriers()) {
+		for _, b := range slices.Backward(v.subjectRow(subject).rare().Barriers) {
 			if b.Restored && v.stands(b) {
 				awaited = append(awaited, &tesselv1.AwaitedTractor{Name: v.run(b.Run).GetHost().GetName(), Subject: subject, LeaseMs: b.UntilMs - v.clock})
 				break

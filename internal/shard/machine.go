@@ -160,7 +160,9 @@ func (m *Machine) assemble(v *view) {
 	m.alarms = alarmIndex{rows, dueBound{unixMS: earliest, loose: true}}
 	m.retries = retryIndex{rowStore: rows, clock: &v.clock}
 	m.keys = keyRegistry{keyRows: keyRows{rows, &v.history}, applying: &m.applying}
-	m.commitments = commitmentStore{v.commitments, &m.rowWriter, &m.applying, &m.alarms, &m.retries, &v.history, unsettledTable.key(), shedding{}}
+	m.commitments = commitmentStore{
+		commitmentReader: v.commitments, out: &m.rowWriter, applying: &m.applying, alarms: &m.alarms, retries: &m.retries, history: &v.history, refillFrom: unsettledTable.key(),
+	}
 	m.deferrers = append(m.deferrers, &m.commitments)
 	c := &m.common
 	m.inboxes = inboxStore{common: c}
@@ -271,7 +273,9 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 	m.recovery.recallRestoration(batch)
 	m.recovery.followAbandonment(batch)
 	for done := 0; done < len(results); {
-		for _, next := range m.decodeAhead(batch.Commands[done:]) {
+		window := m.decodeAhead(batch.Commands[done:])
+		for i := range window {
+			next := &window[i]
 			m.history.command = done
 			results[done], hashes[done] = cmp.Or(m.applyCommand(next), pb.Accepted), next.prepared.hash
 			if m.history.lacks != nil {
@@ -303,9 +307,10 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 	if next.refused != nil {
 		return refuse(next.refused)
 	}
-	switch c := next.command.Command.(type) {
-	case *pb.Command_Step:
+	if next.prepared.Step != nil {
 		return m.judge(&next.prepared, false)
+	}
+	switch c := next.command.Command.(type) {
 	case *pb.Command_Upload:
 		return m.upload(c.Upload)
 	case *pb.Command_Snapshot:

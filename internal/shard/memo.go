@@ -137,7 +137,7 @@ func (m *Machine) CachedAuthority(subject string) (authority *pb.Authority) {
 	if m.heads.cached.get(hashmap.OfString(subject)) == nil {
 		return nil // Every new subject comes this way, and a read that fails costs a panic.
 	}
-	m.fromMemory(unreadable{}, func() { authority = m.authority(m.head(subject).SubjectRow) })
+	m.fromMemory(unreadable{}, func() { authority = m.authority(m.head(subject)) })
 	return authority
 }
 

@@ -28,10 +28,10 @@ func NewMirror(subject string, image *pb.Image, format uint32) *Mirror {
 	tables := new(mirrorTables)
 	m, err := Open(tables)
 	must(err)
-	m.tables, m.out, m.spare = tables, tables, new(spares)
+	m.tables, m.out, m.sums.Tables, m.spare = tables, tables, tables, new(spares)
 	m.format, m.mirrors = format, true
 	h := m.head(subject)
-	h.Epoch, h.PinnedTo = max(image.Authority.GetEpoch(), image.EpochFloor), image.Authority.GetPinnedTo()
+	h.Epoch, h.rare().PinnedTo = max(image.Authority.GetEpoch(), image.EpochFloor), image.Authority.GetPinnedTo()
 	if holder := image.Authority.GetHolder(); holder != nil {
 		m.runs.register(holder.Id, holder.Host)
 		h.Run = holder.Id
@@ -116,7 +116,7 @@ func (r *Mirror) Step(step *pb.Step, entry *tesselv1.Entry) *pb.Result {
 	}
 	if entry.Begin != nil {
 		// Only the real shard ends the earlier run, and numbers the notice of that.
-		r.h.Run, r.h.PinnedTo = 0, ""
+		r.h.Run, r.h.rare().PinnedTo = 0, ""
 	}
 	result := r.m.step(step, false)
 	r.m.applied = Applied{}
@@ -164,7 +164,7 @@ func (r *Mirror) Unstock() []*tesselv1.InboxItem {
 // settled commitments that nothing waits for, unless they are named, so a copy is smaller.
 func (r *Mirror) Export(kept ...string) (*pb.Image, *pb.Stock) {
 	h, hash := r.h, r.h.hash
-	image := &pb.Image{Authority: r.m.authority(h.SubjectRow), Position: h.position, Hash: hash[:], Labels: r.m.labelsOf(h.subject)}
+	image := &pb.Image{Authority: r.m.authority(h), Position: h.position, Hash: hash[:], Labels: r.m.labelsOf(h.subject)}
 	r.m.commitments.unsettled(h, func(row *commitment.Record) bool {
 		image.Commitments = append(image.Commitments, row.Commitment)
 		return true

@@ -24,7 +24,7 @@ func ReadNeeds(tables Reader, subjects []*PendingSubject) error {
 	return guard(func() {
 		v := viewOf(tables)
 		for _, p := range subjects {
-			p.Need = *v.need(&head{subject: p.Subject, SubjectRow: v.subjectRow(p.Subject)})
+			p.Need = *v.need(v.subjectRow(p.Subject))
 		}
 	})
 }
@@ -37,7 +37,7 @@ func (m *Machine) CachedNeed(subject string) (need *Need) {
 
 func (v *view) need(h *head) *Need {
 	need := &Need{HasInbox: h.InboxItems > 0}
-	if need.HasInbox || h.PinnedTo != "" || h.UnsettledItems > mostAwaited || v.authority(h.SubjectRow).Holder != nil {
+	if need.HasInbox || h.rare().PinnedTo != "" || h.UnsettledItems > mostAwaited || v.authority(h).Holder != nil {
 		return need
 	}
 	var first *Destination

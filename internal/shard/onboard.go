@@ -14,7 +14,7 @@ import (
 
 // mayRunOnBoard reports whether a tractor holds a subject, or may be about to.
 func (v *view) mayRunOnBoard(h *head) bool {
-	now := v.authority(h.SubjectRow)
+	now := v.authority(h)
 	return now.Holder.GetHost().IsTractor() || now.Holder == nil && now.PinnedTo != "" || v.waiting(h, aboutMove()) != nil
 }
 

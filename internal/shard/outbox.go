@@ -136,7 +136,7 @@ func (ob *outboxStore) commitParcels(d *draft) {
 			out.parcel.WrittenUnixMs = ob.reachedUnixMS
 		}
 		if out.queue.abroad() {
-			d.head.Leaps = out.parcel.Leaps
+			d.head.rare().Leaps = out.parcel.Leaps
 		}
 		ob.extendQueue(d.head, out.queue, out.parcel)
 		ob.count(d.head, out.queue, out.parcel, 1)

@@ -250,7 +250,7 @@ func (pk *parkingStore) unparkTimer(h *head, name string) {
 
 // heldByFirstRelease reports whether the holder is a tractor that cannot park, and would use up an item that fails.
 func (v *view) heldByFirstRelease(h *head) bool {
-	host := v.authority(h.SubjectRow).Holder.GetHost()
+	host := v.authority(h).Holder.GetHost()
 	return host.IsTractor() && version.Of(host.Version) == version.First
 }
 

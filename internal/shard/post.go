@@ -123,7 +123,7 @@ func (m *Machine) postMove(subject string, item *tesselv1.InboxItem) *tesselv1.R
 		m.save(h)
 	case earlier != nil && earlier.HandOver.GetTo() != to:
 		return refusal.New(refusal.Moving, "%s has yet to make an earlier move", subject)
-	case earlier == nil && h.Run == 0 && h.PinnedTo == to:
+	case earlier == nil && h.Run == 0 && h.rare().PinnedTo == to:
 		// It has been handed over as wished, so this is a repeat.
 	case earlier == nil:
 		m.inboxes.enqueue(h, item)

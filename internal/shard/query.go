@@ -138,7 +138,7 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	if refused := h.checkExists(); refused != nil {
 		return Refused(refused)
 	}
-	now := v.authority(h.SubjectRow)
+	now := v.authority(h)
 	d := &tesselv1.Description{
 		Subject: h.subject, Epoch: now.Epoch, Holder: now.Holder.GetHost(), Run: now.Holder.GetId(), PinnedTo: now.PinnedTo,
 		Position: h.position, Hash: h.hash[:], Recent: v.recent(h),
@@ -248,11 +248,11 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 
 func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 	if q.ChangesOnly {
-		return &pb.Answer{Answer: &pb.Answer_Image{Image: &pb.Image{Authority: v.authority(h.SubjectRow), KindChanges: v.kindChanges(h)}}}
+		return &pb.Answer{Answer: &pb.Answer_Image{Image: &pb.Image{Authority: v.authority(h), KindChanges: v.kindChanges(h)}}}
 	}
 	image := &pb.Image{
-		Authority: v.authority(h.SubjectRow), Position: h.position, Hash: slices.Clone(h.hash[:]), QuietMs: v.quiet(h),
-		Inbox: v.inbox(h, 0, pageOf(0)), Takeover: h.Ouster.GetReason(),
+		Authority: v.authority(h), Position: h.position, Hash: slices.Clone(h.hash[:]), QuietMs: v.quiet(h),
+		Inbox: v.inbox(h, 0, pageOf(0)), Takeover: h.rare().Ouster.GetReason(),
 	}
 	if h.Retired && q.Run != 0 { // A host has no use for its entries, which may be far away.
 		return &pb.Answer{Answer: &pb.Answer_Image{Image: image}}
@@ -302,7 +302,7 @@ const standbyLag = 64
 
 // continues reports whether a load can go on from the state that its asker has.
 func (v *view) continues(h *head, q *pb.Load) bool {
-	behind := len(h.Snapshots) > 0 && q.After+standbyLag < slices.Max(h.Snapshots)
+	behind := len(h.rare().Snapshots) > 0 && q.After+standbyLag < slices.Max(h.rare().Snapshots)
 	return q.After > 0 && !behind && v.hasHash(h, q.After, q.AfterHash)
 }
 
@@ -337,7 +337,7 @@ func brief(reason string) string {
 
 func (v *view) readInbox(h *head, q *pb.ReadInbox) *pb.Answer {
 	inbox := v.inbox(h, q.After, pageOf(0))
-	if inbox.EndedEpoch = h.Epoch; v.authority(h.SubjectRow).Holder != nil {
+	if inbox.EndedEpoch = h.Epoch; v.authority(h).Holder != nil {
 		inbox.EndedEpoch--
 	}
 	return &pb.Answer{Answer: &pb.Answer_Inbox{Inbox: inbox}}

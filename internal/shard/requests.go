@@ -103,7 +103,7 @@ func (v *view) outcome(h *head, id *tesselv1.RequestID, known memory) *pb.Outcom
 	outcome := &pb.Outcome{Digest: known.row.GetDigest(), Superseded: known.superseded, Contested: known.row.GetContested(), Undecided: v.undecided(h, known)}
 	switch {
 	case known.row == nil:
-		now := v.authority(h.SubjectRow)
+		now := v.authority(h)
 		outcome.Host, outcome.Holder = cmp.Or(now.Holder.GetHost().GetName(), now.PinnedTo), now.Holder.GetId()
 		if holder := now.Holder.GetHost(); holder.IsTractor() {
 			outcome.TractorBoot = holder.Boot

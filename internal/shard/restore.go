@@ -230,7 +230,7 @@ func (rc *recovery) awaitTractor(run *pb.Run) (awaited []*pb.AwaitedRun) {
 	rc.runs.renew(run.Id)
 	for _, subject := range rc.subjectsIn(heldTable.key().number(run.Id)) {
 		h := rc.head(subject)
-		h.Barriers = append(h.Barriers, &pb.Barrier{Run: run.Id, UntilMs: LeaseEnd(run.Host, rc.clock), Restored: true})
+		h.rare().Barriers = append(h.rare().Barriers, &pb.Barrier{Run: run.Id, UntilMs: LeaseEnd(run.Host, rc.clock), Restored: true})
 		rc.save(h)
 		awaited = append(awaited, &pb.AwaitedRun{Run: run.Id, Subject: subject})
 	}
@@ -277,8 +277,8 @@ func (v *view) noteRestoration(h *head, image *pb.Image) {
 // noteEra records where a journal goes on after a restore. It comes before an entry's parcels, and before the entry begins an epoch.
 func (rc *recovery) noteEra(h *head, entry *tesselv1.Entry) {
 	if floor := rc.restored.GetEpochFloor(); entry.Begin != nil && h.Epoch < floor && rc.follows(marksGoByEra) {
-		h.Eras = append(h.Eras, &pb.EraStart{Floor: floor, After: entry.Position - 1, Leaps: h.Leaps})
-		h.Leaps = 0
+		h.rare().Eras = append(h.rare().Eras, &pb.EraStart{Floor: floor, After: entry.Position - 1, Leaps: h.rare().Leaps})
+		h.rare().Leaps = 0
 	}
 }
 
@@ -288,8 +288,8 @@ const mostPlainEpochs = 1 << 32
 // restoredAfter returns the last position from before the journal's first restore, or nil. Releases before
 // format 4 recorded none, so for a cursor that only this can vouch for it is found from the entries' epochs.
 func (v *view) restoredAfter(h *head, q *tesselv1.ReadJournalRequest) (after *uint64) {
-	if len(h.Eras) > 0 {
-		after = new(h.Eras[0].After)
+	if len(h.rare().Eras) > 0 {
+		after = new(h.rare().Eras[0].After)
 	}
 	bare := q.After > 0 && q.After <= h.position && len(q.AfterHash) == 0 && !q.FromHead && !q.AnyHistory
 	if !bare || h.Epoch <= mostPlainEpochs || after != nil && q.After > *after {
@@ -310,11 +310,11 @@ func (v *view) restoredAfter(h *head, q *tesselv1.ReadJournalRequest) (after *ui
 }
 
 // erasOf takes all of a journal to be new since a restore that a release before format 4 made.
-func erasOf(row *pb.SubjectRow, floor uint64) []*pb.EraStart {
-	if len(row.Eras) == 0 && row.Epoch > floor {
+func erasOf(h *head, floor uint64) []*pb.EraStart {
+	if len(h.rare().Eras) == 0 && h.Epoch > floor {
 		return []*pb.EraStart{{Floor: floor}}
 	}
-	return row.Eras
+	return h.rare().Eras
 }
 
 func (rc *recovery) predatesRestore(entry *tesselv1.Entry) bool {

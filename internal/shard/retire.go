@@ -168,8 +168,8 @@ func (m *Machine) retire(r *pb.Retire) *pb.Result {
 	if refused != nil || r.DryRun {
 		return refuse(refused)
 	}
-	holder, previous := m.authority(h.SubjectRow).Holder.GetHost(), h.hash
-	h.Run, h.PinnedTo = 0, ""
+	holder, previous := m.authority(h).Holder.GetHost(), h.hash
+	h.Run, h.rare().PinnedTo = 0, ""
 	if denied := m.step(&pb.Step{Subject: h.subject, PreviousHash: previous[:], Entry: pb.Encode(entry)}, false); denied != nil {
 		return denied
 	}
@@ -191,7 +191,7 @@ func (m *Machine) checkAtRest(h *head, idleAt uint64) *tesselv1.Refusal {
 	case tractor != "":
 		return CannotRetire(h.subject, "the tractor "+tractor+" is the last to have held it; move it to a server, or take it over")
 	case h.AwaitsHost:
-		return CannotRetire(h.subject, "it is moving to "+h.PinnedTo)
+		return CannotRetire(h.subject, "it is moving to "+h.rare().PinnedTo)
 	case h.InboxItems > 0:
 		return CannotRetire(h.subject, "its inbox is not empty")
 	case idleAt != 0 && h.position != idleAt:

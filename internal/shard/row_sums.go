@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
@@ -63,7 +64,10 @@ func checkedValue(key, row []byte) []byte {
 	return value
 }
 
-func cachedSum(memory []byte) uint32 { return uint32(xxhash.Sum64(memory)) }
+var cachedSeed = maphash.MakeSeed()
+
+// cachedSum never leaves its process, so it can be the quickest hash that there is.
+func cachedSum(memory []byte) uint32 { return uint32(maphash.Bytes(cachedSeed, memory)) }
 
 // checkCached is for a machine's own copy of a row.
 func checkCached(memory []byte, sum uint32) {

@@ -147,18 +147,18 @@ func (rs *runStore) orphanReleases(h *head, id uint64, run *pb.RunRow, reason st
 	}
 	rs.inboxes.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_RunEnded{RunEnded: &tesselv1.RunEnded{Run: id, Reason: reason}}})
 	// A restore has set a barrier already, which an operator can lift.
-	if !stopped && !slices.ContainsFunc(h.Barriers, func(b *pb.Barrier) bool { return b.Restored && b.Run == id }) {
+	if !stopped && !slices.ContainsFunc(h.rare().Barriers, func(b *pb.Barrier) bool { return b.Restored && b.Run == id }) {
 		barrier := &pb.Barrier{Run: id, UntilMs: rs.lastLeaseEnd(run)}
 		if run.Host.IsTractor() && rs.follows(barriersNameEpochs) {
 			barrier.Epoch = rs.lastHeld(h, id)
 		}
-		h.Barriers = append(h.Barriers, barrier)
+		h.rare().Barriers = append(h.rare().Barriers, barrier)
 	}
 }
 
 // quiet is for how many milliseconds an earlier run may still start an action.
 func (v *view) quiet(h *head) (ms uint64) {
-	for _, barrier := range h.Barriers {
+	for _, barrier := range h.rare().Barriers {
 		if v.stands(barrier) {
 			ms = max(ms, barrier.UntilMs-v.clock)
 		}

@@ -246,11 +246,11 @@ func Tail(tables Reader, subject string) (after, uncovered uint64, err error) {
 			after = h.position
 			return
 		}
-		if len(h.Snapshots) > 0 {
-			after = slices.Max(h.Snapshots)
+		if len(h.rare().Snapshots) > 0 {
+			after = slices.Max(h.rare().Snapshots)
 		}
-		if uncovered = h.position - after; h.ExactSnapshot != nil {
-			after = *h.ExactSnapshot
+		if uncovered = h.position - after; h.rare().ExactSnapshot != nil {
+			after = *h.rare().ExactSnapshot
 		}
 	})
 	return after, uncovered, err

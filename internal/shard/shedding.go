@@ -207,7 +207,7 @@ func (s *shedder) neededBy(subject string) []string {
 	if known {
 		return ids
 	}
-	if h := (&head{subject: subject, SubjectRow: s.common.subjectRow(subject)}); h.InboxItems > h.MailItems {
+	if h := s.common.subjectRow(subject); h.InboxItems > h.MailItems {
 		s.common.inboxRows(h, h.InboxFloor, func(_, item []byte) bool {
 			if id := decode[tesselv1.InboxItem](item).Needs(); id != "" {
 				ids = append(ids, id)

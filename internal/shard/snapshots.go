@@ -43,27 +43,27 @@ func (m *Machine) takeSnapshot(save *pb.SaveSnapshot) *tesselv1.Refusal {
 	}
 	// An exact snapshot is kept however old it is: it may be the progress of a replay that passed over the newer ones.
 	exact := m.follows(exactSnapshotsWin) && isExact(snapshot)
-	i, present := slices.BinarySearch(h.Snapshots, snapshot.Position)
+	i, present := slices.BinarySearch(h.rare().Snapshots, snapshot.Position)
 	if present {
 		kept := m.soundSnapshot(h, snapshot.Position)
 		if kept != nil && bytes.Equal(kept.Hash, snapshot.Hash) && !m.supersedes(snapshot, kept) {
 			return nil
 		}
-	} else if !exact && len(h.Snapshots)-i >= keptSnapshots {
+	} else if !exact && len(h.rare().Snapshots)-i >= keptSnapshots {
 		return nil
 	}
 	m.noteExactness(h, snapshot)
 	if !present {
-		h.Snapshots = slices.Insert(h.Snapshots, i, snapshot.Position)
+		h.rare().Snapshots = slices.Insert(h.rare().Snapshots, i, snapshot.Position)
 	}
 	m.write(snapshotKey(h.subject, snapshot.Position), snapshot)
-	if len(h.Snapshots) > keptSnapshots {
+	if len(h.rare().Snapshots) > keptSnapshots {
 		doomed := 0
-		if exact && i == 0 || h.GetExactSnapshot() == h.Snapshots[0] {
+		if exact && i == 0 || h.rare().GetExactSnapshot() == h.rare().Snapshots[0] {
 			doomed = 1
 		}
-		m.remove(snapshotKey(h.subject, h.Snapshots[doomed]))
-		h.Snapshots = slices.Delete(h.Snapshots, doomed, doomed+1)
+		m.remove(snapshotKey(h.subject, h.rare().Snapshots[doomed]))
+		h.rare().Snapshots = slices.Delete(h.rare().Snapshots, doomed, doomed+1)
 	}
 	m.save(h)
 	return nil
@@ -88,18 +88,18 @@ func (m *Machine) supersedes(snapshot, kept *tesselv1.Snapshot) bool {
 
 // noteExactness keeps the snapshots of a tractor that is not upgraded from displacing the one that other hosts can use, or its tail.
 func (m *Machine) noteExactness(h *head, arriving *tesselv1.Snapshot) {
-	newest := len(h.Snapshots) == 0 || arriving.Position >= slices.Max(h.Snapshots)
+	newest := len(h.rare().Snapshots) == 0 || arriving.Position >= slices.Max(h.rare().Snapshots)
 	switch id, _ := subject.Parse(h.subject); {
 	case !m.follows(exactSnapshotsWin) || id.Kind == subject.LogKind: // The built-in kind uses every snapshot.
 	case isExact(arriving) && newest:
-		h.ExactSnapshot = nil
-	case isExact(arriving) && h.ExactSnapshot != nil:
-		h.ExactSnapshot = new(arriving.Position)
-	case newest && h.ExactSnapshot == nil:
-		h.ExactSnapshot = new(uint64)
-		for _, position := range h.Snapshots {
+		h.rare().ExactSnapshot = nil
+	case isExact(arriving) && h.rare().ExactSnapshot != nil:
+		h.rare().ExactSnapshot = new(arriving.Position)
+	case newest && h.rare().ExactSnapshot == nil:
+		h.rare().ExactSnapshot = new(uint64)
+		for _, position := range h.rare().Snapshots {
 			if isExact(m.soundSnapshot(h, position)) {
-				h.ExactSnapshot = new(position)
+				h.rare().ExactSnapshot = new(position)
 			}
 		}
 	}
@@ -107,7 +107,7 @@ func (m *Machine) noteExactness(h *head, arriving *tesselv1.Snapshot) {
 
 // newestSnapshot returns the last sound snapshot between two positions, both left out, or nil.
 func (v *view) newestSnapshot(h *head, after, before uint64) *tesselv1.Snapshot {
-	for _, position := range slices.Backward(h.Snapshots) {
+	for _, position := range slices.Backward(h.rare().Snapshots) {
 		if position <= after || position >= before {
 			continue
 		}

@@ -3,6 +3,7 @@ package shard
 import (
 	"sync"
 
+	"github.com/tessel-freight/tessel/internal/core/inplace"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -11,7 +12,7 @@ import (
 type spares struct {
 	window window
 	// entry is for entries that are not steps of a batch.
-	entry entryDecoder
+	entry inplace.Entry
 	draft draft
 
 	room    recordRoom
@@ -26,8 +27,9 @@ var sparePool = sync.Pool{New: func() any { return new(spares) }}
 
 // newDraft returns a draft that is good until the next, as are the rows in it.
 func (s *spares) newDraft() *draft {
-	s.room.records.used, s.room.releases.used, s.claims.used = 0, 0, 0
-	s.draft = draft{room: &s.room, claims: &s.claims, parcels: s.parcels[:0]}
+	s.room.before.used, s.room.after.used, s.room.made.used, s.claims.used = 0, 0, 0, 0
+	s.draft = draft{}
+	s.draft.room, s.draft.claims, s.draft.parcels = &s.room, &s.claims, s.parcels[:0]
 	return &s.draft
 }
 
@@ -39,11 +41,17 @@ type stock[T any] struct {
 
 // take returns a zero value.
 func (s *stock[T]) take() *T {
+	var zero T
+	value := s.reuse()
+	*value = zero
+	return value
+}
+
+// reuse returns a value as its last user left it.
+func (s *stock[T]) reuse() *T {
 	if s.used == len(s.values) {
 		return new(T)
 	}
-	var zero T
-	s.values[s.used] = zero
 	s.used++
 	return &s.values[s.used-1]
 }

@@ -21,7 +21,7 @@ import (
 // A reboot begins an epoch too, but goes on with the chain. Only an entry that skips epochs, as a base tells it to, begins a new one.
 
 // unmarked reports whether no holder has taken a subject up since the shard last lost steps.
-func (v *view) unmarked(row *pb.SubjectRow) bool { return row.MarkedAt < v.abandonment().GetForcings() }
+func (v *view) unmarked(h *head) bool { return h.MarkedAt < v.abandonment().GetForcings() }
 
 // After a restore or an abandonment, epochs go on from its time in Unix milliseconds, since what is left may know nothing of earlier losses.
 // No subject begins an epoch each millisecond, so epochs rise through any losses, provided that nothing puts one ahead of the clock.
@@ -33,7 +33,7 @@ func (v *view) floorOfAbandonment(unixMS int64) uint64 {
 
 // epochFloor is the epoch that a new chain's first follows. It differs for each abandonment, so that a base from before the latest begins nothing.
 func (v *view) epochFloor(h *head) uint64 {
-	if !v.unmarked(h.SubjectRow) {
+	if !v.unmarked(h) {
 		return v.lastEpoch(h)
 	}
 	a := v.abandonment()
@@ -45,7 +45,7 @@ func (v *view) lastEpoch(h *head) uint64 { return max(h.Epoch, v.restoration().G
 
 // noteAbandonment gives a subject's next epoch, and shows its commitments as that will find them.
 func (v *view) noteAbandonment(h *head, image *pb.Image) {
-	if !v.unmarked(h.SubjectRow) {
+	if !v.unmarked(h) {
 		return
 	}
 	image.EpochFloor = v.epochFloor(h)
@@ -61,7 +61,7 @@ func (v *view) noteAbandonment(h *head, image *pb.Image) {
 // That does no harm if the step is then refused, since no stale one can follow.
 func (rc *recovery) takeUpOrStale(d *draft) {
 	h := d.head
-	if !rc.unmarked(h.SubjectRow) {
+	if !rc.unmarked(h) {
 		return
 	}
 	if d.stale = d.entry.Begin == nil || d.byTractor && d.entry.Epoch == rc.lastEpoch(h)+1; !d.stale {
@@ -75,8 +75,8 @@ func (rc *recovery) takeUpOrStale(d *draft) {
 
 // endStaleChain comes before a step's epoch begins.
 func (rc *recovery) endStaleChain(d *draft) {
-	if h := d.head; !d.stale && rc.unmarked(h.SubjectRow) {
-		h.MarkedAt, h.StaleThrough = rc.abandonment().Forcings, d.entry.Epoch-1
+	if h := d.head; !d.stale && rc.unmarked(h) {
+		h.MarkedAt, h.rare().StaleThrough = rc.abandonment().Forcings, d.entry.Epoch-1
 	}
 }
 
@@ -141,7 +141,7 @@ func (rc *recovery) echoStale(d *draft) {
 
 // wasStale holds for an entry of a stale chain, however late it comes.
 func (v *view) wasStale(h *head, entry *tesselv1.Entry) bool {
-	return v.unmarked(h.SubjectRow) || entry.Epoch <= h.StaleThrough
+	return v.unmarked(h) || entry.Epoch <= h.rare().StaleThrough
 }
 
 // staleQuiet is for how long a stale run must start no action: until any lease that it has is over.

@@ -7,9 +7,9 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
-	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // draft is a step that is being checked. It gathers what the step would
@@ -39,10 +39,12 @@ type draft struct {
 	taken           *tesselv1.InboxItem
 	request         memory
 	commitments     edits[commitment.Record]
-	room            *recordRoom
-	timers          edits[tesselv1.SetTimer]
-	parcels         []outgoing
-	claims          *stock[claimParts]
+	// changed is as in preparedStep.
+	changed hashmap.Print
+	room    *recordRoom
+	timers  edits[tesselv1.SetTimer]
+	parcels []outgoing
+	claims  *stock[claimParts]
 }
 
 // step judges a step that is not in a batch by itself.
@@ -56,12 +58,12 @@ func (m *Machine) step(step *pb.Step, mayWait bool) *pb.Result {
 }
 
 func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
-	if refused := m.checkForm(step); refused != nil {
+	h, refused := m.headFor(step)
+	if refused != nil {
 		return refuse(refused)
 	}
 	entry := step.entry
 	link := Link{Position: entry.Position, Hash: step.hash, Entry: step.Entry}
-	h := m.headOf(step.Subject, step.print)
 	if link.Position <= h.position {
 		// Replicas differ in which old entries they can read, so this must not depend on whether it is a repeat.
 		m.runs.extendLease(entry.Run, step.LeaseMs)
@@ -81,7 +83,7 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 	d := m.spare.newDraft()
 	d.head, d.entry, d.mayWait, d.live, d.firstRules = h, entry, mayWait, m.live, !m.follows(commitmentsAreStrict)
 	d.granted, d.firstSentUnixMS, d.knowsTerms = step.Granted, step.FirstSentUnixMs, m.follows(startsHaveTerms)
-	d.givesUpDoubts = m.follows(doubtedHaltsAreGivenUp)
+	d.givesUpDoubts, d.changed = m.follows(doubtedHaltsAreGivenUp), step.changed
 	d.byTractor = m.live[entry.Run].GetHost().IsTractor()
 	if entry.Begin != nil {
 		d.byTractor = entry.Begin.Host.IsTractor()
@@ -100,6 +102,21 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 	return result
 }
 
+// headFor returns the head of a step's subject, unless the step is malformed.
+func (m *Machine) headFor(step *preparedStep) (*head, *tesselv1.Refusal) {
+	h := m.heads.recall(step.Subject, step.print)
+	// A subject's id was checked before its first entry.
+	if h == nil || h.position == 0 {
+		if refused := checkSubject(step.Subject); refused != nil {
+			return nil, refused
+		}
+	}
+	if h == nil && step.malformed == nil {
+		h = m.headOf(step.Subject, step.print)
+	}
+	return h, step.malformed
+}
+
 func brokenChain(format string, args ...any) *pb.Result {
 	return &pb.Result{Verdict: pb.Verdict_BROKEN_CHAIN, Refusal: refusal.New(refusal.WrongPosition, format, args...)}
 }
@@ -107,7 +124,7 @@ func brokenChain(format string, args ...any) *pb.Result {
 func (m *Machine) accept(h *head, entry *tesselv1.Entry) *pb.Result {
 	quiet, pinned, cancelWaits := uint64(0), false, m.overtakesCancel(h, entry)
 	if entry.Begin != nil {
-		quiet, pinned = m.quiet(h), h.PinnedTo != "" && m.follows(beginningsHearOfPins)
+		quiet, pinned = m.quiet(h), h.rare().PinnedTo != "" && m.follows(beginningsHearOfPins)
 	}
 	if quiet > 0 || pinned || cancelWaits {
 		return &pb.Result{QuietMs: quiet, Pinned: pinned, CancelWaits: cancelWaits}
@@ -172,9 +189,8 @@ func onlyRecords(e *tesselv1.Entry) bool {
 
 func (m *Machine) commit(d *draft, link Link) {
 	h, entry := d.head, d.entry
-	m.out.Append(h.subject, link)
+	m.appendLink(h.subject, link)
 	h.position, h.hash = link.Position, link.Hash
-	m.heads.keep(h)
 	m.applied.Appended = append(m.applied.Appended, h.subject)
 	m.recovery.noteCut(d)
 	m.recovery.noteUnproven(d)
@@ -186,6 +202,7 @@ func (m *Machine) commit(d *draft, link Link) {
 		m.commitLabels(h.subject, entry)
 	}
 	if onlyRecords(entry) {
+		m.heads.keep(h)
 		return
 	}
 	if d.taken != nil {
@@ -223,21 +240,4 @@ func (m *Machine) commitAuthority(h *head, entry *tesselv1.Entry) {
 	if entry.HandOver != nil {
 		m.vacate(h, entry.HandOver.To)
 	}
-}
-
-func (m *Machine) checkForm(step *preparedStep) (refused *tesselv1.Refusal) {
-	// A subject's id was checked before its first entry.
-	if !m.heads.exists(step.print) {
-		refused = checkSubject(step.Subject)
-	}
-	if refused = cmp.Or(refused, checkSize("the entry", len(step.Entry), limits.EntryBytes), checkLease(step.LeaseMs)); refused != nil {
-		return refused
-	}
-	if !step.hashable() {
-		return invalid("the previous hash has %d bytes", len(step.PreviousHash))
-	}
-	if step.undecodable != nil {
-		return invalid("the entry cannot be decoded: %v", step.undecodable)
-	}
-	return m.checkEntry(step.entry)
 }

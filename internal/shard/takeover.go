@@ -37,9 +37,9 @@ func (m *Machine) takeover(t *pb.Takeover) *tesselv1.Refusal {
 // plainTakeover is a leader's own, or an operator's in the first release. Its words tell a repeat.
 func (m *Machine) plainTakeover(h *head, t *pb.Takeover) *tesselv1.Refusal {
 	digest := chain.Digest(t.Subject, t.To, []byte(t.Reason))
-	switch earlier := h.Ouster.GetTakeovers(); {
+	switch earlier := h.rare().Ouster.GetTakeovers(); {
 	case t.IfAwaiting != "":
-		if now := m.authority(h.SubjectRow); now.Holder != nil || now.PinnedTo != t.IfAwaiting {
+		if now := m.authority(h); now.Holder != nil || now.PinnedTo != t.IfAwaiting {
 			return nil
 		}
 		m.oust(h, t)
@@ -48,10 +48,10 @@ func (m *Machine) plainTakeover(h *head, t *pb.Takeover) *tesselv1.Refusal {
 		return refusal.New(refusal.Overloaded, "epoch %d of %s was taken over %d times", h.Epoch, t.Subject, len(earlier))
 	default:
 		m.oust(h, t)
-		h.Ouster.Takeovers = append(h.Ouster.Takeovers, digest)
+		h.rare().Ouster.Takeovers = append(h.rare().Ouster.Takeovers, digest)
 	}
 	if t.Stopped {
-		m.stopWaiting(h, h.Ouster.Run, h.Ouster.Tractor)
+		m.stopWaiting(h, h.rare().Ouster.Run, h.rare().Ouster.Tractor)
 	}
 	m.save(h)
 	return nil
@@ -82,7 +82,7 @@ func (m *Machine) operatorsTakeover(h *head, t *pb.Takeover, row *pb.DecisionRow
 	m.oust(h, t)
 	m.recovery.stopAwaiting(h.subject, 0)
 	if t.Stopped {
-		m.stopWaiting(h, h.Ouster.Run, cmp.Or(h.Ouster.Tractor, m.awaitedTractor(h)))
+		m.stopWaiting(h, h.rare().Ouster.Run, cmp.Or(h.rare().Ouster.Tractor, m.awaitedTractor(h)))
 	}
 	m.save(h)
 	return nil
@@ -90,10 +90,10 @@ func (m *Machine) operatorsTakeover(h *head, t *pb.Takeover, row *pb.DecisionRow
 
 // vouchForEnded takes an operator's word that the holder of an earlier epoch has stopped. That says nothing of a tractor that has run since.
 func (m *Machine) vouchForEnded(h *head, t *pb.Takeover) *tesselv1.Refusal {
-	if holder := m.authority(h.SubjectRow).Holder.GetHost(); holder.IsTractor() && holder.Name != t.To {
+	if holder := m.authority(h).Holder.GetHost(); holder.IsTractor() && holder.Name != t.To {
 		return wrongState("epoch %d of %s is over, and the tractor %s holds epoch %d", t.Epoch, t.Subject, holder.Name, h.Epoch)
 	}
-	for _, b := range h.Barriers {
+	for _, b := range h.rare().Barriers {
 		if host := m.run(b.Run).GetHost(); b.Epoch > t.Epoch && host.IsTractor() && m.stands(b) {
 			return wrongState("epoch %d of %s is over, and the tractor %s has held epoch %d since", t.Epoch, t.Subject, host.Name, b.Epoch)
 		}
@@ -116,7 +116,7 @@ func (m *Machine) vouchForEnded(h *head, t *pb.Takeover) *tesselv1.Refusal {
 
 // awaitedTractor names the last tractor whose lease the subject waits for, if there is one.
 func (v *view) awaitedTractor(h *head) string {
-	for _, b := range slices.Backward(h.Barriers) {
+	for _, b := range slices.Backward(h.rare().Barriers) {
 		if host := v.run(b.Run).GetHost(); host.IsTractor() && v.stands(b) {
 			return host.Name
 		}
@@ -127,17 +127,17 @@ func (v *view) awaitedTractor(h *head) string {
 // stopWaiting lifts the barriers of a run, and of every run of a tractor: one whose
 // disk was replaced cannot vouch for its earlier runs, but an operator can.
 func (m *Machine) stopWaiting(h *head, run uint64, tractor string) {
-	h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool {
+	h.rare().Barriers = slices.DeleteFunc(h.rare().Barriers, func(b *pb.Barrier) bool {
 		return b.Restored || b.Run == run || isTractor(m.run(b.Run).GetHost(), tractor)
 	})
 }
 
 func (m *Machine) oust(h *head, t *pb.Takeover) {
-	if h.Ouster == nil {
-		h.Ouster = &pb.Ouster{Run: h.Run, Tractor: m.oustedTractor(h)}
+	if h.rare().Ouster == nil {
+		h.rare().Ouster = &pb.Ouster{Run: h.Run, Tractor: m.oustedTractor(h)}
 	}
 	if t.IfAwaiting == "" {
-		h.Ouster.Reason = strings.Clone(t.Reason)
+		h.rare().Ouster.Reason = strings.Clone(t.Reason)
 	}
 	if run := m.live[h.Run]; run != nil {
 		m.runs.orphanReleases(h, h.Run, run, t.Reason, t.Stopped)

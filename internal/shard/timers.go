@@ -75,7 +75,7 @@ func (sc *timerStore) commitTimers(d *draft) {
 		}
 	}
 	if sc.undated(d.entry) && len(d.entry.Timers) > 0 {
-		h.OlderEchoAt = d.entry.Position
+		h.rare().OlderEchoAt = d.entry.Position
 	}
 	growth := d.timers.growth(weighTimer)
 	h.TimerItems += growth.items

@@ -43,11 +43,11 @@ func (m *Machine) bury(h *head, last *tesselv1.Entry) {
 		row, _ := m.get(snapshotKey(h.subject, position))
 		return len(row) > smallStateBytes
 	}
-	if h.position <= shortJournal && (!m.follows(retiredStatesStayReadable) || !slices.ContainsFunc(h.Snapshots, large)) {
-		for _, position := range h.Snapshots {
+	if h.position <= shortJournal && (!m.follows(retiredStatesStayReadable) || !slices.ContainsFunc(h.rare().Snapshots, large)) {
+		for _, position := range h.rare().Snapshots {
 			m.remove(snapshotKey(h.subject, position))
 		}
-		h.Snapshots, h.ExactSnapshot = nil, nil
+		h.rare().Snapshots, h.rare().ExactSnapshot = nil, nil
 	}
 	for _, t := range m.trials(h.subject) {
 		m.endTrial(t)
@@ -58,8 +58,8 @@ func (m *Machine) bury(h *head, last *tesselv1.Entry) {
 		}
 	}
 	m.recovery.stopAwaiting(h.subject, 0)
-	h.Retired, h.Retiring, h.Epoch, h.Run, h.Ouster, h.Barriers = true, false, last.Epoch, 0, nil, nil
-	h.PinnedTo, h.LastPin, h.PinEpoch, h.AwaitsHost = "", "", 0, false
+	h.Retired, h.Retiring, h.Epoch, h.Run, h.rare().Ouster, h.rare().Barriers = true, false, last.Epoch, 0, nil, nil
+	h.rare().PinnedTo, h.rare().LastPin, h.rare().PinEpoch, h.AwaitsHost = "", "", 0, false
 }
 
 // closeInbox treats what waits as if it had come later. Any other item is about a timer, a move or a commitment that is over.

@@ -33,7 +33,7 @@ func (v *view) leaseStart(run *pb.RunRow) uint64 {
 }
 
 func (v *view) standing(h *head, q *pb.GetStanding) *pb.Answer {
-	s := &pb.Standing{Authority: v.authority(h.SubjectRow), Position: h.position, QuietMs: v.quiet(h), EpochFloor: v.restoration().GetEpochFloor()}
+	s := &pb.Standing{Authority: v.authority(h), Position: h.position, QuietMs: v.quiet(h), EpochFloor: v.restoration().GetEpochFloor()}
 	if s.Authority.Stale { // What it took would count as an echo.
 		s.Inbox, s.QuietMs = new(pb.Inbox), max(s.QuietMs, staleQuiet(s.Authority.Holder.Host))
 	} else if s.Authority.Holder.GetHost().IsTractor() {
@@ -81,7 +81,7 @@ func (v *view) runsOf(h *head, tractor string) (runs []*pb.Run) {
 
 // awaitedTractors lists the tractors' runs that a successor waits for.
 func (v *view) awaitedTractors(h *head) (runs []*pb.Run) {
-	for _, barrier := range h.Barriers {
+	for _, barrier := range h.rare().Barriers {
 		if !v.stands(barrier) {
 			continue
 		}

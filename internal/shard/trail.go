@@ -5,6 +5,8 @@ import (
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 // LeavesTrail reports whether a shard that follows these rules keeps a trail.
@@ -40,16 +42,20 @@ func (w *rowWriter) noteRow(key rowKey, value []byte) {
 }
 
 // note is noteRow for a row that is not encoded. The numbers are what the change made of it, and must not depend on what is cached.
-func (w *rowWriter) note(in table, subject, name string, numbers ...uint64) {
+func (w *rowWriter) note(in table, of, name string, numbers ...uint64) {
+	w.noteHashed(in, subject.HashOf(of), subject.HashOf(name), numbers...)
+}
+
+func (w *rowWriter) noteHashed(in table, of, name subject.Hash, numbers ...uint64) {
 	if !w.trail.notes {
 		return
 	}
 	const odd = 0x9e3779b97f4a7c15
-	change := xxhash.Sum64String(name)
+	change := uint64(name)
 	for _, n := range numbers {
 		change = mix(change^n, odd)
 	}
-	w.trail.sum += mix(xxhash.Sum64String(subject)+uint64(in), change)
+	w.trail.sum += mix(uint64(of)+uint64(in), change)
 }
 
 func (t *trail) add(change uint64, key, value []byte) {
@@ -78,12 +84,12 @@ func (t *trail) Delete(key []byte) {
 	t.Tables.Delete(key)
 }
 
-// Append counts only the entry's hash, which covers its subject and its bytes.
-func (t *trail) Append(subject string, link Link) {
-	if t.counts {
-		t.sum += binary.BigEndian.Uint64(link.Hash[:])
+// appendLink counts only the entry's hash, which covers its subject and its bytes.
+func (w *rowWriter) appendLink(subject string, link Link) {
+	if w.trail.counts {
+		w.trail.sum += binary.BigEndian.Uint64(link.Hash[:])
 	}
-	t.Tables.Append(subject, link)
+	w.sums.Append(subject, link) // Nothing in between has a part in it.
 }
 
 // Trail is the sum of all that batches of format 4 and later have changed.

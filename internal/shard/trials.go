@@ -113,7 +113,7 @@ func (v *view) trials(subject string) (trials []*pb.Trial) {
 func (v *view) setAside(h *head) *pb.Trial {
 	for _, t := range v.trials(h.subject) {
 		// New code may have taken the subject up.
-		if t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && v.authority(h.SubjectRow).Holder == nil {
+		if t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && v.authority(h).Holder == nil {
 			return t
 		}
 	}

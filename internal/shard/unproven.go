@@ -50,7 +50,7 @@ func (rc *recovery) cutUnproven(h *head, again reecho) {
 		parcel.EchoMs, parcel.EchoUntilUnixMs = again.of(parcel)
 		h.OutboxBytes += int64(parcel.SizeVT())
 		if queueAt([]byte(key)).abroad() {
-			h.Leaps = cut.Leaps
+			h.rare().Leaps = cut.Leaps
 		}
 		rc.write(rowKey(key), parcel)
 	}
@@ -104,7 +104,7 @@ func (s *commitmentStore) withdraw(h *head, settled *commitment.Record) {
 	}
 	commitment.Withdraw(row, withdrawnReason)
 	s.retries.clear(retry{retryAlarm, h.subject, c.Id})
-	s.store(h, settled, row)
+	s.store(h, h.nameOf(c.Id), settled, row)
 	h.UnsettledItems, h.UnsettledBytes = h.UnsettledItems+1, h.UnsettledBytes+weighCommitment(row).bytes
 	h.UnsettledFloor = min(h.UnsettledFloor, row.Ordinal-1)
 }

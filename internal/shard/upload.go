@@ -65,7 +65,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 			break
 		}
 		result = cmp.Or(answer, result)
-		saved := &m.spare.entry.entry
+		saved := m.spare.entry.Last()
 		if m.recovery.wasStale(h, saved) {
 			quiet = staleQuiet(m.run(saved.Run).GetHost())
 		}

@@ -19,7 +19,7 @@ func (v *view) explained(h *head, c *tesselv1.Commitment) *tesselv1.Commitment {
 	if ending == nil && !commitment.Unreleased.Has(c) {
 		return c
 	}
-	holder := v.authority(h.SubjectRow).Holder.GetHost()
+	holder := v.authority(h).Holder.GetHost()
 	wait := &tesselv1.Wait{Host: holder.GetName()}
 	switch quiet := time.Duration(v.quiet(h)) * time.Millisecond; {
 	case ending.GetState() == tesselv1.CommitmentState_FULFILLED:

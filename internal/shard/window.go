@@ -6,6 +6,8 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/inplace"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
@@ -17,21 +19,18 @@ const windowCommands = 8
 
 type window struct {
 	commands [windowCommands]decoded
-	entries  [windowCommands]entryDecoder
+	steps    [windowCommands]inplace.Step
+	entries  [windowCommands]inplace.Entry
 	claims   [windowCommands]claimsRoom
-	list     [windowCommands]*decoded
 	pair     chain.Pair
 }
 
 // decoded is a command that points into its batch, so whatever is kept of it is copied.
 type decoded struct {
-	command pb.Command
 	refused *tesselv1.Refusal
-	// prepared is set if the command is a step.
+	// prepared is set if the command is a step, and command if it is not.
 	prepared preparedStep
-
-	asStep pb.Command_Step
-	step   pb.Step
+	command  pb.Command
 }
 
 // claimsRoom is a command of claims whose lists are used again.
@@ -50,13 +49,14 @@ func (r *claimsRoom) empty() *pb.Command_Claims {
 	return &r.command
 }
 
-// preparedStep is a step with the print of its subject, its decoded entry, and its hash if it is hashable.
+// preparedStep is a step with all that can be worked out without the shard's state.
 type preparedStep struct {
 	*pb.Step
-	print       hashmap.Print
-	hash        chain.Hash
-	entry       *tesselv1.Entry
-	undecodable error
+	// malformed says why it is refused whatever that state is, its subject's id apart. If it is set, what follows may not be.
+	malformed *tesselv1.Refusal
+	entry     *tesselv1.Entry
+	hash      chain.Hash
+	print     hashmap.Print
 	// changed is the print of the first commitment that it changes, or zero.
 	changed hashmap.Print
 }
@@ -65,26 +65,22 @@ func (s *preparedStep) hashable() bool        { return len(s.PreviousHash) == le
 func (s *preparedStep) previous() *chain.Hash { return (*chain.Hash)(s.PreviousHash) }
 
 // decodeAhead returns the first few of some commands, which are good until it is next called.
-func (m *Machine) decodeAhead(commands [][]byte) []*decoded {
+func (m *Machine) decodeAhead(commands [][]byte) []decoded {
 	w := &m.spare.window
-	list := w.list[:min(len(commands), windowCommands)]
+	list := w.commands[:min(len(commands), windowCommands)]
 	for i := range list {
-		list[i] = &w.commands[i]
-		m.decodeCommand(list[i], commands[i], &w.claims[i])
-		if step := list[i].command.GetStep(); step != nil {
+		if step := m.decodeCommand(&list[i], commands[i], &w.steps[i], &w.claims[i]); step != nil {
 			m.prepare(&list[i].prepared, step, &w.entries[i])
 		}
 	}
 	var unpaired *preparedStep
-	for i, next := range list {
+	for i := range list {
 		if i+windowCommands < len(commands) {
 			prefetch.Bytes(commands[i+windowCommands])
 		}
-		if changed := next.prepared.changed; changed != (hashmap.Print{}) {
-			m.commitments.open.prefetch(changed)
-		}
-		m.prefetchClaim(&next.prepared, 0)
-		switch s := &next.prepared; {
+		s := &list[i].prepared
+		m.prefetchRecords(s, 0)
+		switch {
 		case s.Step == nil || !s.hashable():
 		case unpaired == nil:
 			unpaired = s
@@ -96,49 +92,54 @@ func (m *Machine) decodeAhead(commands [][]byte) []*decoded {
 	if unpaired != nil {
 		unpaired.hash = chain.Next(*unpaired.previous(), unpaired.Entry)
 	}
-	for _, next := range list {
-		m.prefetchClaim(&next.prepared, 1)
+	for i := range list {
+		m.prefetchRecords(&list[i].prepared, 1)
 	}
 	return list
 }
 
-func (m *Machine) prefetchClaim(s *preparedStep, depth int) {
+// prefetchRecords starts to fetch the commitment and the claim that a step needs, and at depth 1 what those point to.
+func (m *Machine) prefetchRecords(s *preparedStep, depth int) {
+	if s.changed != (hashmap.Print{}) {
+		m.commitments.open.prefetch(s.changed, depth)
+	}
 	if s.GetGranted() != "" {
 		m.outboxes.claims.prefetch(s.print, depth)
 	}
 }
 
-// The fields of a Command that get memory which is used again.
-var stepField, claimsField, deliverField = commandField("step"), commandField("claims"), commandField("deliver")
+var claimsField, deliverField = commandField("claims"), commandField("deliver")
 
 func commandField(name protoreflect.Name) protowire.Number {
 	return new(pb.Command).ProtoReflect().Descriptor().Fields().ByName(name).Number()
 }
 
-func (m *Machine) decodeCommand(d *decoded, encoded []byte, claims *claimsRoom) {
-	*d = decoded{}
+// decodeCommand returns the command's step, if it is one.
+func (m *Machine) decodeCommand(d *decoded, encoded []byte, steps *inplace.Step, claims *claimsRoom) *pb.Step {
+	d.prepared = preparedStep{}
 	if d.refused = checkSize("the command", len(encoded), maxCommandBytes); d.refused != nil {
-		return
+		return nil
+	}
+	if step := steps.Decode(encoded); step != nil {
+		return step
 	}
 	m.haltIfUnknown(encoded)
-	switch first, _, _ := protowire.ConsumeTag(encoded); first {
-	case stepField:
-		d.asStep.Step, d.command.Command = &d.step, &d.asStep
-	case claimsField:
+	d.command = pb.Command{}
+	if first, _, _ := protowire.ConsumeTag(encoded); first == claimsField {
 		d.command.Command = claims.empty()
-	default:
 	}
 	if err := d.command.UnmarshalVTUnsafe(encoded); err != nil {
 		d.refused = invalid("the command cannot be decoded: %v", err)
-		d.command.Command = nil
+		return nil
 	}
+	return d.command.GetStep()
 }
 
-// prepare decodes a step's entry, and starts to fetch what its check will look up.
-func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *entryDecoder) {
+// prepare decodes and checks a step's entry, and starts to fetch what judging it will look up.
+func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *inplace.Entry) {
 	s.Step, s.print = step, hashmap.OfString(step.Subject)
 	m.heads.cached.rows.Expect(s.print)
-	if s.entry, s.undecodable = decoder.decode(step.Entry); s.undecodable != nil {
+	if s.malformed = m.decodeEntry(s, decoder); s.malformed != nil {
 		return
 	}
 	switch id := s.entry.Request.GetId(); {
@@ -154,4 +155,21 @@ func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *entryDecoder)
 		}
 		s.changed = m.commitments.expect(s, changes[0])
 	}
+}
+
+func (m *Machine) decodeEntry(s *preparedStep, decoder *inplace.Entry) *tesselv1.Refusal {
+	if refused := checkSize("the entry", len(s.Entry), limits.EntryBytes); refused != nil {
+		return refused
+	}
+	if refused := checkLease(s.LeaseMs); refused != nil {
+		return refused
+	}
+	if !s.hashable() {
+		return invalid("the previous hash has %d bytes", len(s.PreviousHash))
+	}
+	var err error
+	if s.entry, err = decoder.Decode(s.Entry); err != nil {
+		return invalid("the entry cannot be decoded: %v", err)
+	}
+	return m.checkEntry(s.entry)
 }

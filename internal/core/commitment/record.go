@@ -39,14 +39,16 @@ func WithoutData(c *tesselv1.Commitment) *tesselv1.Commitment {
 	return c
 }
 
-// CopyRecord is Copy for a record, into memory that has room for a commitment.
+// CopyRecord is Copy for a record that no other goroutine has, into memory that has room for a commitment.
 func CopyRecord(to, r *Record) {
-	to.ByOrigin, to.ChangedAt, to.FoundLate = r.ByOrigin, r.ChangedAt, r.FoundLate
-	to.Ordinal, to.Orphaned, to.RetryUnixMs = r.Ordinal, r.Orphaned, r.RetryUnixMs
-	to.PassedRelease, to.OpenedUnixNs, to.FoldBefore = r.PassedRelease, r.OpenedUnixNs, r.FoldBefore
-	to.OpeningIndex, to.HeardUnixMs, to.Reassured, to.OutranRuling = r.OpeningIndex, r.HeardUnixMs, r.Reassured, r.OutranRuling
-	copyTo(to.Commitment, r.Commitment)
+	c := to.Commitment
+	overwrite(to, r)
+	overwrite(c, r.Commitment)
+	to.Commitment, c.Wait, c.PendingRuling, c.Abandonments = c, nil, nil, 0
 }
+
+// overwrite copies a message with its hidden fields, which only reflection sets.
+func overwrite[M any](to, from *M) { *to = *from }
 
 func copyTo(to, c *tesselv1.Commitment) {
 	*to = tesselv1.Commitment{

@@ -1,6 +1,8 @@
 package commitment
 
 import (
+	"unsafe"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
@@ -181,18 +183,39 @@ func Fold(c *tesselv1.Commitment, owner string, change *Change, entry *tesselv1.
 	return after
 }
 
-// Apply is Fold for a record, in place. It leaves alone what the commitment points to, and uses room, unless that is nil, for a new release.
-func Apply(r *Record, room *tesselv1.Release, owner string, change *Change, entry *tesselv1.Entry) {
+// Room is memory for what a change makes. The record is good only until that is used again.
+type Room struct {
+	release tesselv1.Release
+	key     []byte
+}
+
+func (r *Room) newRelease() *tesselv1.Release {
+	if r == nil {
+		return new(tesselv1.Release)
+	}
+	return &r.release
+}
+
+func (r *Room) idempotencyKey(owner, id, chosen string) string {
+	if r == nil {
+		return subject.IdempotencyKey(owner, id, chosen)
+	}
+	r.key = subject.AppendIdempotencyKey(r.key[:0], owner, id, chosen)
+	return unsafe.String(unsafe.SliceData(r.key), len(r.key))
+}
+
+// Apply is Fold for a record, in place. It leaves alone what the commitment points to. It allocates nothing, unless room is nil.
+func Apply(r *Record, room *Room, owner string, change *Change, entry *tesselv1.Entry) {
 	fold(r.Commitment, room, owner, change, entry)
 	if change.GetRelease() || r.Commitment.Release == nil || change.GetAccept() != nil {
 		r.Orphaned = ""
 	}
 }
 
-func fold(c *tesselv1.Commitment, room *tesselv1.Release, owner string, change *Change, entry *tesselv1.Entry) {
+func fold(c *tesselv1.Commitment, room *Room, owner string, change *Change, entry *tesselv1.Entry) {
 	t := &transitions[moveOf(change)]
 	if t.from == Absent {
-		begin(c, owner, change, entry)
+		begin(c, room, owner, change, entry)
 	} else {
 		takeNotes(c, change)
 	}
@@ -203,11 +226,9 @@ func fold(c *tesselv1.Commitment, room *tesselv1.Release, owner string, change *
 	case Waiting:
 		c.State, c.Release, c.ReportWithinMs, c.Acceptance = tesselv1.CommitmentState_OPEN, nil, 0, nil
 	case Released:
-		if room == nil {
-			room = new(tesselv1.Release)
-		}
-		room.Run, room.Epoch, room.Position = entry.Run, entry.Epoch, entry.Position
-		c.State, c.Release = tesselv1.CommitmentState_OPEN, room
+		to := room.newRelease()
+		to.Run, to.Epoch, to.Position = entry.Run, entry.Epoch, entry.Position
+		c.State, c.Release = tesselv1.CommitmentState_OPEN, to
 	case Accepted:
 		c.State = tesselv1.CommitmentState_OPEN
 	case InDoubt:
@@ -218,22 +239,12 @@ func fold(c *tesselv1.Commitment, room *tesselv1.Release, owner string, change *
 	}
 }
 
-func begin(c *tesselv1.Commitment, owner string, change *Change, entry *tesselv1.Entry) {
-	promise := change.GetOpen()
-	*c = tesselv1.Commitment{
-		Subject:         owner,
-		Id:              change.Id,
-		Promise:         promise,
-		IdempotencyKey:  subject.IdempotencyKey(owner, change.Id, promise.Key),
-		OpenedAt:        entry.Position,
-		AwaitingKey:     promise.Key != "",
-		EchoMs:          entry.EchoMs,
-		EchoUntilUnixMs: entry.EchoUntilUnixMs,
-		Reopened:        entry.EchoMs > 0,
-		SentTo:          change.SentTo,
-		System:          change.System,
-		FirstCallUnixMs: change.FirstCallUnixMs,
-	}
+func begin(c *tesselv1.Commitment, room *Room, owner string, change *Change, entry *tesselv1.Entry) {
+	*c = tesselv1.Commitment{} // A literal with fields would be built aside, and then copied.
+	c.Subject, c.Id, c.Promise, c.OpenedAt = owner, change.Id, change.GetOpen(), entry.Position
+	c.IdempotencyKey, c.AwaitingKey = room.idempotencyKey(owner, c.Id, c.Promise.Key), c.Promise.Key != ""
+	c.EchoMs, c.EchoUntilUnixMs, c.Reopened = entry.EchoMs, entry.EchoUntilUnixMs, entry.EchoMs > 0
+	c.SentTo, c.System, c.FirstCallUnixMs = change.SentTo, change.System, change.FirstCallUnixMs
 }
 
 // takeNotes keeps what any change may bear beside its transition.

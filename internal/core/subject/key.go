@@ -13,11 +13,21 @@ const (
 
 // IdempotencyKey is what an outside system sees of a commitment: the key that the application chose, or else the commitment's id.
 func IdempotencyKey(subject, commitment, chosen string) string {
-	site, _, _ := strings.Cut(subject, "/")
-	if chosen != "" {
-		return site + chosenKeyMark + chosen
+	site, mark, rest := keyParts(subject, commitment, chosen)
+	return site + mark + rest
+}
+
+// AppendIdempotencyKey is IdempotencyKey into its caller's memory.
+func AppendIdempotencyKey(key []byte, subject, commitment, chosen string) []byte {
+	site, mark, rest := keyParts(subject, commitment, chosen)
+	return append(append(append(key, site...), mark...), rest...)
+}
+
+func keyParts(subject, commitment, chosen string) (site, mark, rest string) {
+	if site, _, _ = strings.Cut(subject, "/"); chosen != "" {
+		return site, chosenKeyMark, chosen
 	}
-	return site + ownKeyMark + commitment
+	return site, ownKeyMark, commitment
 }
 
 // FreshKey is the key that the runtime makes for a commitment once it has replaced n earlier ones.

@@ -1,4 +1,4 @@
-package shard
+package inplace
 
 import (
 	"math/rand/v2"
@@ -18,10 +18,19 @@ func usualEntries() (encoded [][]byte) {
 	settle := &tesselv1.CommitmentChange{Id: "c", Change: &tesselv1.CommitmentChange_Settle{Settle: &tesselv1.Settlement{State: 2, Basis: 1, By: "s1"}}}
 	grant := &tesselv1.CommitmentChange{Id: "c", Change: &tesselv1.CommitmentChange_KeyGranted{KeyGranted: true}}
 	release := &tesselv1.CommitmentChange{Id: "c", Change: &tesselv1.CommitmentChange_Release{Release: true}}
+	release.ReportWithinMs, release.KeySpelling, release.SentTo, release.System, release.FirstCallUnixMs = 1000, 1, 2, "cranes", 1<<40
+	due := &timestamppb.Timestamp{Seconds: 1 << 31, Nanos: -1}
+	timed := &tesselv1.CommitmentChange{Id: "d", Change: &tesselv1.CommitmentChange_Open{Open: &tesselv1.Promise{
+		Action: "act", Version: 3, Data: make([]byte, 200), Key: "k", Deadline: due, Repeat: tesselv1.Repeat_HARMLESS, LooksUp: "l", Destination: "there", After: "c",
+	}}}
 	for _, e := range []*tesselv1.Entry{
 		{Request: &tesselv1.Handled{Id: &tesselv1.RequestID{Name: "lane", Sequence: 300}, Digest: 7, Command: "do"}, Events: []*tesselv1.Event{event}},
 		{Request: &tesselv1.Handled{Command: "do"}, Commitments: []*tesselv1.CommitmentChange{open}},
-		{Commitments: []*tesselv1.CommitmentChange{grant, release, settle}},
+		{Commitments: []*tesselv1.CommitmentChange{grant, release, settle, timed}},
+		{
+			Messages: []*tesselv1.Message{{To: "s/k/1", Command: "do", Data: []byte("x")}}, Timers: []*tesselv1.Timer{{Name: "t", Due: due, Command: "do"}},
+			Takes: 1 << 50, Cause: &tesselv1.Cause{Command: "do", From: "s/k/2", FromPosition: 4},
+		},
 		{Events: slices.Repeat([]*tesselv1.Event{event}, 6), Commitments: slices.Repeat([]*tesselv1.CommitmentChange{open, settle}, 3), Takes: 4, NewForm: true},
 		{Begin: &tesselv1.Begin{Takeover: "why"}, Events: []*tesselv1.Event{event}},
 	} {
@@ -31,10 +40,10 @@ func usualEntries() (encoded [][]byte) {
 	return encoded
 }
 
-func requireDecodesAlike(t *testing.T, d *entryDecoder, encoded []byte) {
+func requireDecodesAlike(t *testing.T, d *Entry, encoded []byte) {
 	want := new(tesselv1.Entry)
 	wantErr := want.UnmarshalVTUnsafe(encoded)
-	got, err := d.decode(encoded)
+	got, err := d.Decode(encoded)
 	require.Equal(t, wantErr, err, "%x", encoded)
 	if err == nil {
 		require.Equal(t, pb.Encode(want), pb.Encode(got), "%x", encoded)
@@ -42,7 +51,7 @@ func requireDecodesAlike(t *testing.T, d *entryDecoder, encoded []byte) {
 }
 
 func TestAnEntryDecodesInPlaceAsItWouldAfresh(t *testing.T) {
-	d, random, entries := new(entryDecoder), rand.New(rand.NewPCG(1, 2)), usualEntries()
+	d, random, entries := new(Entry), rand.New(rand.NewPCG(1, 2)), usualEntries()
 	for range 50_000 {
 		encoded := slices.Clone(entries[random.IntN(len(entries))])
 		if random.IntN(4) == 0 {
@@ -56,16 +65,35 @@ func TestAnEntryDecodesInPlaceAsItWouldAfresh(t *testing.T) {
 }
 
 func TestAUsualEntryDecodesWithoutAllocating(t *testing.T) {
-	d := new(entryDecoder)
-	for _, encoded := range usualEntries()[:3] {
-		require.Zero(t, testing.AllocsPerRun(10, func() { _, _ = d.decode(encoded) }))
+	d := new(Entry)
+	for _, encoded := range usualEntries()[:4] {
+		require.Zero(t, testing.AllocsPerRun(10, func() { _, _ = d.Decode(encoded) }))
 	}
+}
+
+func TestAStepDecodesInPlaceAsItWouldAfresh(t *testing.T) {
+	d, random, decoded := new(Step), rand.New(rand.NewPCG(1, 2)), 0
+	step := &pb.Step{Subject: "s/k/1", PreviousHash: make([]byte, 32), Entry: []byte("entry"), LeaseMs: 5, Granted: "c", Validity: &pb.Validity{Term: 2}}
+	for range 20_000 {
+		encoded := pb.Encode(&pb.Command{Command: &pb.Command_Step{Step: step}})
+		changes := random.IntN(3)
+		for range changes {
+			encoded[random.IntN(len(encoded))] = byte(random.IntN(256))
+		}
+		got, want := d.Decode(encoded), new(pb.Command)
+		if require.True(t, got != nil || changes > 0); got != nil {
+			require.NoError(t, want.UnmarshalVT(encoded))
+			require.Equal(t, pb.Encode(want), pb.Encode(&pb.Command{Command: &pb.Command_Step{Step: got}}), "%x", encoded)
+			decoded++
+		}
+	}
+	require.Less(t, decoded, 20_000)
 }
 
 func FuzzEntryDecoder(f *testing.F) {
 	for _, encoded := range usualEntries() {
 		f.Add(encoded)
 	}
-	d := new(entryDecoder)
+	d := new(Entry)
 	f.Fuzz(func(t *testing.T, encoded []byte) { requireDecodesAlike(t, d, encoded) })
 }
