@@ -101,6 +101,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Calls at once](calls-at-once.md): a limit that finds where a target queues.
 - [Final refusals](a-proxys-refusals.md): which HTTP statuses cancel a commitment.
 - [Reused connections](reusing-connections.md): what reuse gains and risks at a target.
+- [Vehicles over MQTT](vehicles-over-mqtt.md): at most once for a vehicle that remembers only its latest order.
 
 ## Overload and access
 

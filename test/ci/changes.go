@@ -25,7 +25,7 @@ func changesSince(branch string) (c changes, err error) {
 	untracked, err := output("git", "ls-files", "--others", "--exclude-standard")
 	c.files = append(c.files, untracked...)
 	for _, file := range c.files {
-		if !strings.HasSuffix(file, "_test.go") || strings.Contains(file, "/testdata/") || strings.HasPrefix(file, "bench/") {
+		if !strings.HasSuffix(file, "_test.go") || strings.Contains(file, "/testdata/") || inOtherModule(file) {
 			continue
 		}
 		// Either may not exist.

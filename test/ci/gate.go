@@ -144,6 +144,7 @@ func scripts() []*job {
 	return []*job{
 		script("lint", "go", 4, "", "golangci-lint run --allow-parallel-runners --build-tags long ./... && go vet -tags long ./..."),
 		script("lint", "bench", 2, "", "cd bench && golangci-lint run --allow-parallel-runners ./... && go vet ./...", "bench/"),
+		script("lint", "vda5050", 2, "", "cd vda5050 && golangci-lint run --allow-parallel-runners --build-tags long ./... && go vet -tags long ./...", "vda5050/"),
 		script("lint", "alerts", 0, "", "promtool test rules deploy/alerts_test.yml", "deploy/"),
 		script("lint", "javascript", 0, sdk, ".ci/javascript", "internal/api/console/", "examples/node/"),
 		script("lint", "shell", 0, "", `git grep -lE "^#!.*\bbash$" | xargs shellcheck -x -P SCRIPTDIR`, ".ci/", "spec/check"),
@@ -156,6 +157,7 @@ func scripts() []*job {
 		script("examples", "node", 2, "", ".ci/node-example", "examples/node/", "proto/"),
 		script("examples", "typescript", 2, sdk, ".ci/typescript", "sdk/", "docs/typescript.md"),
 		script("examples", "installation", 4, "", ".ci/installation", "deploy/release"),
+		script("examples", "vda5050", 3, "", ".ci/vda5050", "vda5050/"),
 		script("examples", "bench", 3, "", "go test -C bench -count=1 -v ./...", "bench/"),
 	}
 }

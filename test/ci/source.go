@@ -70,6 +70,11 @@ type source struct {
 	long     map[string]bool
 }
 
+// inOtherModule says whether a file's tests are run by their module's own script.
+func inOtherModule(file string) bool {
+	return strings.HasPrefix(file, "bench/") || strings.HasPrefix(file, "vda5050/")
+}
+
 func readSource() (s source, err error) {
 	files, err := readFiles("*_test.go")
 	s.long = map[string]bool{}
@@ -78,7 +83,7 @@ func readSource() (s source, err error) {
 		for test := range testsIn(text) {
 			s.tests = append(s.tests, testID{pkg, test})
 		}
-		if text != "" && !strings.HasPrefix(name, "bench/") {
+		if text != "" && !inOtherModule(name) {
 			s.packages = append(s.packages, pkg)
 			s.long[pkg] = s.long[pkg] || hasLongTests.MatchString(text)
 		}

@@ -54,7 +54,7 @@ func ownImports(t *testing.T) map[string][]string {
 	for _, name := range files(t, ".go") {
 		pkg := path.Join("tessel", path.Dir(name))
 		rig := within(pkg, "internal") && strings.HasSuffix(pkg, "test")
-		if rig || strings.HasSuffix(name, "_test.go") || within(pkg, "test", "bench") && !within(pkg, "test/errand") {
+		if rig || strings.HasSuffix(name, "_test.go") || within(pkg, "test", "bench", "vda5050") && !within(pkg, "test/errand") {
 			continue
 		}
 		file, err := parser.ParseFile(token.NewFileSet(), name, read(t, name), parser.ImportsOnly)
