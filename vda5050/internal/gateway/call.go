@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -111,7 +110,7 @@ func (v *vehicle) read(c call) (*order, reply) {
 		return nil, notYet("the commitment no longer waits for this call")
 	case owed.Promise.Repeat != tesselv1.Repeat_NEVER:
 		return nil, never(errors.New("an order cannot be repeated safely, so its action must not be harmless or deduplicated"))
-	case owed.Promise.Destination != c.destination || !bytes.Equal(owed.Promise.Data, c.body):
+	case owed.Promise.Destination != c.destination || !protocol.SameJSON(owed.Promise.Data, c.body):
 		return nil, never(errors.New("a call must have its commitment's own data and destination"))
 	}
 	o, err := newOrder(owed)

@@ -191,6 +191,9 @@ func TestOnlyACallThatTesselStillWantsIsSent(t *testing.T) {
 		}
 		r.expectOffer(`{"nodes": []}`, 422)
 		assert.Zero(r, r.car.Drives())
+		respelt := r.release(aToB)
+		respelt.body = []byte(`{"edges":[{"edgeId":"\u0065"}],"nodes":[{"nodeId":"a"},{"nodeId":"b"}]}`)
+		assert.Equal(r, 202, r.order(respelt).status)
 	})
 }
 
