@@ -118,13 +118,22 @@ func summarise(w io.Writer, result *checker.Result, outcome runner.Outcome) {
 	if f.PeakBytes > 0 {
 		line("servers", "%v of CPU an event, peak memory %d MiB, disk flush %v", f.CPUPerEvent, f.PeakBytes>>20, f.DiskFlush)
 	}
+	if f.Machine != nil {
+		line("machine", "%v", f.Machine)
+	}
 	if f.TractorPeakBytes > 0 {
 		line("tractors", "%d provisional events, %d rejected, longest sync %v; peak memory %.1f MiB",
 			f.ProvisionalEvents, f.RejectedEvents, f.Sync, float64(f.TractorPeakBytes)/(1<<20))
 	}
+	if f.Sync > 0 {
+		line("synced", "half of the tractors in %v, nine in ten in %v, all in %v", f.HalfSynced, f.MostSynced, f.Sync)
+	}
 	for _, site := range result.Bystanders {
 		if len(result.Faults) > 0 && site.Steps > 0 {
 			line(site.Site, "p99 of bystanders %v, in %s", site.P99, site.Window)
+			if site.Machine != nil {
+				line("", "with %v", site.Machine)
+			}
 		}
 	}
 	if outcome.FencedWrites != nil {

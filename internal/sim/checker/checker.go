@@ -40,6 +40,7 @@ type checker struct {
 	placements map[string][]uint32
 	drained    map[string][]record.Time
 	usage      []record.Usage
+	machine    []record.MachineUse
 	keys       map[string]*record.Action
 	lateness   distribution
 }

@@ -79,6 +79,8 @@ type worst struct {
 	span    Span
 	where   string
 	samples int64
+	// window is where, for a percentile.
+	window scenario.Window
 }
 
 func (w *worst) observe(span Span, where string, samples int64) {
@@ -164,7 +166,11 @@ func (in *scope) percentile(perMille int64) (w worst) {
 	for i, window := range in.During {
 		for n, slice := range waits[i] {
 			if from := window.From + time.Duration(n)*scenario.Slice; slice.count > 0 {
-				w.observe(slice.measure(perMille, in.limit), fmt.Sprintf("%v..%v", from, min(from+scenario.Slice, window.To)), slice.count)
+				to := min(from+scenario.Slice, window.To)
+				where := fmt.Sprintf("%v..%v", from, to)
+				if w.observe(slice.measure(perMille, in.limit), where, slice.count); w.where == where {
+					w.window = scenario.Window{From: from, To: to}
+				}
 			}
 		}
 	}

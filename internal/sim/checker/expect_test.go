@@ -197,6 +197,22 @@ func TestFigures(t *testing.T) {
 	require.Equal(t, []float64{4, 2, 0, 2}, []float64{result.Timeline[3].Offered, result.Timeline[3].Saved, result.Timeline[4].Offered, result.Timeline[4].Saved})
 }
 
+func TestTheMachinesUseIsGivenForTheRunAndForEachSecond(t *testing.T) {
+	r := newRun(t)
+	r.saveThree()
+	zero := r.send(crate, 3*sec).Meant.Add(-3 * sec)
+	r.add(
+		&record.MachineUse{From: zero, To: zero.Add(sec), Cores: 8, Busy: 2 * sec, Servers: sec, Flushes: []time.Duration{ms, ms}},
+		&record.MachineUse{From: zero.Add(sec), To: zero.Add(2 * sec), Cores: 8, Busy: 6 * sec, Withheld: sec, Tractors: 3 * sec, Flushes: []time.Duration{40 * ms}})
+
+	result := r.check()
+	whole, second := result.Figures.Machine, result.Timeline[1].Machine
+	require.Equal(t, []float64{4, 0.5, 0.5, 1.5}, []float64{whole.Used, whole.Withheld, whole.Servers, whole.Tractors})
+	require.EqualValues(t, 3, whole.Flushes.Count)
+	require.Equal(t, "6.0 of 8 cores used (servers 0.0, tractors 3.0, callers 0.0), 1.0 withheld; flushes p50 40ms, p99 40ms, max 40ms", second.String())
+	require.Nil(t, result.Timeline[2].Machine)
+}
+
 func TestStartWaitsForEveryActionThatWasNotCalledOff(t *testing.T) {
 	r := newRun(t)
 	ran, calledOff := r.released(), r.commit()

@@ -52,23 +52,25 @@ func (c *checker) bystandersOf(site scenario.Site) SiteWaits {
 		}
 	}
 	w := in.percentile(990)
-	return SiteWaits{Site: site.Name, Steps: w.samples, P99: w.span, Window: w.where}
+	return SiteWaits{Site: site.Name, Steps: w.samples, P99: w.span, Window: w.where, Machine: c.machineUse(w.window.From, w.window.To)}
 }
 
 func (c *checker) figures() (f Figures) {
 	var waits, lags distribution
 	var inTime int64
+	var syncs []Span
 	f.Unsaved = map[string]int64{}
 	for n := range c.subjects {
 		s := &c.subjects[n]
 		f.JournalEntries += int64(s.journal.position)
 		f.TractorPeakBytes = max(f.TractorPeakBytes, s.footprint)
+		synced := Span(-1)
 		for id, st := range s.steps() {
 			if f.add(st); st.entry == 0 && !st.stillborn() {
 				f.Unsaved[s.fate(id, st)]++
 			}
 			if took, ok := s.syncTime(id, st); ok {
-				f.Sync = max(f.Sync, took)
+				synced = max(synced, took)
 			}
 			inTime += int64(st.events) * count(st.acked <= c.Start.Add(c.Duration))
 			if wait, ok := s.wait(st); ok {
@@ -78,7 +80,12 @@ func (c *checker) figures() (f Figures) {
 				lags.add(lag, int64(st.events))
 			}
 		}
+		if synced >= 0 {
+			syncs = append(syncs, synced)
+		}
 	}
+	f.noteSyncs(syncs)
+	f.Machine = c.machineUse(0, c.Duration)
 	f.Waits, f.ReaderLag, f.GeneratorLag = waits.spread(), lags.spread(), c.lateness.spread()
 	var cpu time.Duration
 	for _, u := range c.usage {
@@ -139,6 +146,7 @@ func (c *checker) timeline() []Interval {
 	for i := range intervals {
 		in := &intervals[i]
 		in.From, in.To, in.Waits = Span(i)*width, min(Span(i+1)*width, Span(c.Duration)), waits[i].spread()
+		in.Machine = c.machineUse(time.Duration(in.From), time.Duration(in.To))
 		seconds := time.Duration(in.To - in.From).Seconds()
 		in.Offered, in.Saved = in.Offered/seconds, in.Saved/seconds
 	}

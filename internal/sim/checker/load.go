@@ -149,6 +149,10 @@ func (c *checker) applyToRun(item record.Item) {
 		c.drained[item.Server] = append(c.drained[item.Server], item.At)
 	case *record.Usage:
 		c.usage = append(c.usage, *item)
+	case *record.MachineUse:
+		use := *item
+		use.Flushes = slices.Clone(use.Flushes)
+		c.machine = append(c.machine, use)
 	case *record.Audited:
 		c.audited = true
 	}

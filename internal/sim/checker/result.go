@@ -89,7 +89,10 @@ type Figures struct {
 	ProvisionalEvents int64   `json:"provisional_events"`
 	RejectedEvents    int64   `json:"rejected_events"`
 	// Sync is the longest that a provisional step waited for its verdict after its tractor last came back.
-	Sync        Span    `json:"sync_ms"`
+	Sync Span `json:"sync_ms"`
+	// HalfSynced and MostSynced are when half, and nine in ten, of the tractors had none left.
+	HalfSynced  Span    `json:"half_synced_ms"`
+	MostSynced  Span    `json:"nine_in_ten_synced_ms"`
 	Commitments int64   `json:"commitments"`
 	Unsettled   int64   `json:"unsettled_commitments"`
 	Endings     Endings `json:"commitment_endings"`
@@ -105,15 +108,18 @@ type Figures struct {
 	DiskFlush   Span   `json:"disk_flush_ms"`
 	// TractorPeakBytes is the most among the tractors that had a process of their own, or 0.
 	TractorPeakBytes uint64 `json:"tractor_peak_memory_bytes"`
+	// Machine is nil if its use was not recorded, here as in SiteWaits and Interval.
+	Machine *MachineUse `json:"machine,omitempty"`
 }
 
 // SiteWaits is the worst 5 s for the bystanders of one site. It is sought in the
 // times of the scenario's first expectation of their waits, or else in the whole run.
 type SiteWaits struct {
-	Site   string `json:"site"`
-	Steps  int64  `json:"steps"`
-	P99    Span   `json:"p99_ms"`
-	Window string `json:"window,omitempty"`
+	Site    string      `json:"site"`
+	Steps   int64       `json:"steps"`
+	P99     Span        `json:"p99_ms"`
+	Window  string      `json:"window,omitempty"`
+	Machine *MachineUse `json:"machine,omitempty"`
 }
 
 // Spread sums up many times. Percentiles are rounded up by at most 1%.
@@ -147,7 +153,8 @@ type Interval struct {
 	Offered float64 `json:"offered_per_second"`
 	Saved   float64 `json:"saved_per_second"`
 	// Waits is for the steps that were meant to be sent in the interval.
-	Waits Spread `json:"waits"`
+	Waits   Spread      `json:"waits"`
+	Machine *MachineUse `json:"machine,omitempty"`
 }
 
 // Span is a length of time. In JSON it is milliseconds, or null for Forever.

@@ -32,6 +32,8 @@ const (
 	dataDir   = "data"
 	oldDir    = "old"
 	undoDir   = "undo"
+	// logDir is the write-ahead log's, in a server's data.
+	logDir = "log"
 	// bootFile has the id of the machine's boot, once it has had a power cut.
 	bootFile = "boot"
 	// leftFile says that a server has handed its work over.
@@ -147,6 +149,9 @@ func (c *child) serveServer(ctx context.Context, machine env.Env, start StartSer
 		Plan: c.plan, Number: c.Number, Peers: c.Peers, DataDir: filepath.Join(c.dir, dataDir), APIListen: c.APIs[c.Number],
 		OutsideAddress: c.OutsideAddress, Env: c.addHost(machine, name), Log: c.log, TLS: c.files(name),
 	}
+	var flushes flushTimes
+	berth.Env.FS = fault.TimedDisk{FS: berth.Env.FS, Under: filepath.Join(berth.DataDir, logDir), Flushed: flushes.note}
+	go flushes.report(ctx)
 	first, err := c.obey()
 	if err != nil {
 		return err

@@ -59,6 +59,8 @@ func NewFleet(job *runner.Job, disks, logs string, tractors Tractors, useTLS boo
 	for _, site := range plan.Sites {
 		fleet.Callers = append(fleet.Callers, endpoint(nemesis.CallersOf(site.Name)))
 	}
+	meter := new(meter)
+	fleet.Meter = meter.read
 	for number := range uint32(plan.Servers) {
 		name := plan.ServerName(number)
 		fixed.Number = number
@@ -66,9 +68,13 @@ func NewFleet(job *runner.Job, disks, logs string, tractors Tractors, useTLS boo
 		if err != nil {
 			return runner.Fleet{}, err
 		}
+		m.listen, meter.servers = meter.hearFlushes, append(meter.servers, m)
 		fleet.Servers = append(fleet.Servers, &server{host: network.connect(m, name), used: record.Usage{Server: name, Flush: flush}})
 	}
 	err = tractors.add(&fleet, network, plan, load.Whole, fixed, logs)
+	for _, crew := range fleet.Crews {
+		meter.crews = append(meter.crews, crew.(*crewProcess).machine)
+	}
 	return fleet, err
 }
 

@@ -76,7 +76,7 @@
 //     journal, until that has not grown. Write only the last such list.
 //  4. Audited, only if all of that succeeded. Without it a record cannot pass.
 //
-// Usage may be written at any time.
+// Usage and MachineUse may be written at any time.
 //
 // # Torn ends
 //

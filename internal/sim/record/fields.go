@@ -1,5 +1,7 @@
 package record
 
+import "time"
+
 // kind starts each stored item. These numbers, and the order of the fields
 // below, are the format: a change needs a new Version.
 type kind uint8
@@ -23,6 +25,7 @@ const (
 	kindOusted
 	kindFootprint
 	kindReport
+	kindMachineUse
 )
 
 // blanks has one item of each kind, in order, to decode into.
@@ -30,7 +33,7 @@ func blanks() []Item {
 	return []Item{
 		&History{}, &Sent{}, &Answer{}, &Synced{}, &Read{}, &Glance{}, &Action{}, &Fault{},
 		&Lifted{}, &Placement{}, &Drained{}, &Usage{}, &Journal{}, &Commitment{}, &Audited{}, &Ousted{},
-		&Footprint{}, &Report{},
+		&Footprint{}, &Report{}, &MachineUse{},
 	}
 }
 
@@ -163,6 +166,17 @@ func (u *Usage) fields(c *coder) kind {
 	number(c, &u.PeakBytes)
 	number(c, &u.Flush)
 	return kindUsage
+}
+
+func (u *MachineUse) fields(c *coder) kind {
+	c.time(&u.From)
+	c.time(&u.To)
+	number(c, &u.Cores)
+	for _, spent := range []*time.Duration{&u.Busy, &u.Withheld, &u.Servers, &u.Tractors, &u.Callers} {
+		number(c, spent)
+	}
+	each(c, &u.Flushes, number)
+	return kindMachineUse
 }
 
 func (f *Footprint) fields(c *coder) kind {

@@ -243,6 +243,18 @@ type Usage struct {
 	Flush time.Duration
 }
 
+// MachineUse is what was spent on the run's machine between two times.
+type MachineUse struct {
+	From, To Time
+	// Cores counts those that the run may use. Busy and Withheld are their time at work, and kept from them by a virtual machine's host.
+	Cores          uint32
+	Busy, Withheld time.Duration
+	// These are the processor time of the run's own processes.
+	Servers, Tractors, Callers time.Duration
+	// Flushes has the time of each flush of a server's log.
+	Flushes []time.Duration
+}
+
 // Footprint is the peak memory so far of a process that runs one tractor.
 type Footprint struct {
 	Subject   uint32

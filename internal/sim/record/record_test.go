@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,6 +30,7 @@ var everyKind = []record.Item{
 	&record.Lifted{Hit: 1, At: 2},
 	&record.Placement{Server: "s", Subjects: []uint32{1, 2}},
 	&record.Drained{Server: "s", At: 1},
+	&record.MachineUse{From: 1, To: 2, Cores: 3, Busy: 4, Withheld: 5, Servers: 6, Tractors: 7, Callers: 8, Flushes: []time.Duration{9, 10}},
 	&record.Usage{Server: "s", CPU: 1, PeakBytes: 2, Flush: 3},
 	&record.Journal{Subject: 1, Began: 2, Entries: []record.Link{{Raw: []byte("raw"), Hash: []byte("hash")}}, Complete: true},
 	&record.Commitment{Subject: 1, Raw: []byte("raw")},

@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
+	"github.com/tessel-freight/tessel/internal/sim/record"
 )
 
 // Fleet is what a scenario is run on. Names on its network are as package nemesis gives them.
@@ -30,6 +31,8 @@ type Fleet struct {
 	// Outside is the machine of the outside system, which the servers expect at OutsideAddress.
 	Outside        env.Env
 	OutsideAddress string
+	// Meter, if set, returns what was spent on the machine since it was last called.
+	Meter func() record.MachineUse
 	// Intercept, if set, sees every call that the scenario's operators make.
 	Intercept grpc.UnaryClientInterceptor
 	// Meddle, if set, runs from time 0 beside the scenario's faults, and lifts its own before it returns.

@@ -81,9 +81,10 @@ type run struct {
 	faults  *nemesis.Timeline
 	outside *outside.System
 
-	start  record.Time
-	usage  []record.Usage
-	fenced *uint64
+	start   record.Time
+	usage   []record.Usage
+	machine []record.MachineUse
+	fenced  *uint64
 }
 
 func (r *run) phases(ctx context.Context) error {
@@ -107,6 +108,9 @@ func (r *run) phases(ctx context.Context) error {
 	r.faults.Write(part, hosts)
 	nemesis.WritePlacements(part, r.Plan, r.start, hosts)
 	for _, used := range r.usage {
+		part.Write(&used)
+	}
+	for _, used := range r.machine {
 		part.Write(&used)
 	}
 	return part.Close()
@@ -194,10 +198,25 @@ func (r *run) measure(ctx context.Context) {
 	for _, server := range r.fleet.Servers {
 		r.usage = append(r.usage, server.Usage())
 	}
+	r.meter(ctx)
 	r.cluster.SleepUntil(ctx, r.start.Add(r.Plan.Duration))
 	for i, server := range r.fleet.Servers {
 		before := r.usage[i].CPU
 		r.usage[i] = server.Usage()
 		r.usage[i].CPU -= before
+	}
+}
+
+// meter reads the machine's use each second, from now until the timeline ends.
+func (r *run) meter(ctx context.Context) {
+	if r.fleet.Meter == nil {
+		return
+	}
+	r.fleet.Meter()
+	from := r.cluster.Now()
+	for at := time.Second; at <= r.Plan.Duration && r.cluster.SleepUntil(ctx, r.start.Add(at)); at += time.Second {
+		used := r.fleet.Meter()
+		used.From, used.To = from, r.cluster.Now()
+		r.machine, from = append(r.machine, used), used.To
 	}
 }
