@@ -86,7 +86,7 @@ func (c *Client) takeQueued(l *link, w *batcher, now time.Time) {
 	take := func(k *call) {
 		c.followEra(k, l, now)
 		k.awaitMs = k.awaitLeftMs(now)
-		if !k.named && k.lane.Sequence == 0 {
+		if !k.named && k.lane.Name == "" {
 			k.lane = c.lanes.TakeIn(k.era, k.to.hash)
 		}
 		k.attempts++

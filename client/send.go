@@ -306,7 +306,7 @@ func (c *Client) end(k *call, receipt *tesselv1.Receipt) {
 	if k.mayHaveRun && speaksOnlyForAttempt(receipt) {
 		receipt = refusal.Receipt(refusal.New(refusal.Unknown, "an earlier attempt may have run, and the last was refused: %v", receipt.Refusal))
 	}
-	if k.lane.Sequence != 0 && !c.lanes.Finish(k.lane, receipt) {
+	if k.lane.Name != "" && !c.lanes.Finish(k.lane, receipt) {
 		receipt = lane.Stamp(receipt, k.lane.Name, k.lane.Sequence)
 		if receipt.Status != tesselv1.Status_REFUSED { // Again would send it with no date.
 			req := k.dated(k.firstSent)

@@ -188,6 +188,8 @@ const (
 	rejectedStepsLeaveEvidence rule = commitment.KeepsEvidence
 	// A rejected hand-back, or a call's acceptance, counts only for the release that it names.
 	handBacksNameReleases rule = commitment.NamesReleases
+	// The new ids of an upload that are of one block share a row.
+	uploadedIDsShareRows rule = 7
 	// What a tractor records while it does not know the time is dated by its uptime.
 	undatedStepsAreDated rule = commitment.KnowsUptimes
 )

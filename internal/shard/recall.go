@@ -116,10 +116,15 @@ func (v *view) recallRows(h *head, q *pb.Recall) *pb.Recalled {
 			v.scan(slices.Concat(own, at.From), own.end(), func(key, value []byte) bool {
 				if seen++; seen > recallRows {
 					at.From = slices.Clone(key[len(own):])
-				} else if position := decode[pb.RequestRow](value).Position; position > q.After && position <= q.Through {
-					add(key[len(own)+numberBytes:], decodeNumber(key[len(own):][:numberBytes]))
+					return false
 				}
-				return seen <= recallRows
+				eachID(key[len(own)+numberBytes:], decode[pb.RequestRow](value), func(name []byte, position uint64) {
+					if position > q.After && position <= q.Through {
+						add(name, decodeNumber(key[len(own):][:numberBytes]))
+					}
+				})
+				seen = min(max(seen, len(recalled.Fingerprints)), recallRows) // A block's row counts for all its ids.
+				return true
 			})
 			if at.InLanes = seen <= recallRows; !at.InLanes {
 				return recalled

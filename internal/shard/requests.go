@@ -50,6 +50,8 @@ type memory struct {
 	anothers *pb.RequestRow
 	// parked is nil unless the request is parked.
 	parked *tesselv1.Parked
+	// joinsBlock says that the id is new, and is to be filed with its block.
+	joinsBlock bool
 }
 
 func (v *view) remember(h *head, id *tesselv1.RequestID) memory {
@@ -71,6 +73,9 @@ func (v *view) remember(h *head, id *tesselv1.RequestID) memory {
 	// before there is an outcome to look up.
 	if known.newest >= id.Sequence {
 		known.row, _ = v.recall(h.subject, id.Sequence, id.Name)
+	}
+	if known.row == nil && id.Sequence == 0 {
+		known.row = v.recallMember(h.subject, id.Name)
 	}
 	if known.row == nil && h.MailItems > 0 {
 		if queued := v.waiting(h, aboutRequest(id)).GetRequest(); queued != nil {
@@ -169,6 +174,10 @@ func (rq *requestStore) draftRequest(d *draft) *pb.Result {
 	if handled.GetId().GetName() == "" {
 		return nil
 	}
+	if rq.block != nil && rq.joinsBlock(d) {
+		d.request = memory{joinsBlock: true}
+		return nil
+	}
 	d.request = rq.remember(d.head, handled.Id)
 	if position := cmp.Or(d.taken.GetAnsweredAt(), d.request.row.GetPosition()); position != 0 && d.taken.GetRequest() != nil && handled.Refusal == nil && !d.byTractor {
 		// It ran on a tractor while a copy waited in the inbox, which must now leave without running.
@@ -192,6 +201,10 @@ func (rq *requestStore) commitRequest(d *draft) {
 	handled, known := d.entry.Request, d.request
 	if handled != nil {
 		rq.applied.Handled++
+	}
+	if known.joinsBlock {
+		rq.addMember(d)
+		return
 	}
 	// The first result stands, even if a tractor ran the request again.
 	if handled.GetId().GetName() == "" || known.row.GetPosition() != 0 || d.taken.GetAnsweredAt() != 0 || rq.sparesCopy(d) {

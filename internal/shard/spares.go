@@ -20,6 +20,7 @@ type spares struct {
 	parcels [4]outgoing
 
 	request pb.RequestRow
+	block   openBlock
 }
 
 // sparePool lets all shards use the few that are in the processor's cache.

@@ -30,6 +30,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	mayWait := m.mayHoldBack(h)
 	defer m.blind(h.position)()
 	defer m.datingBy(u.Sent)()
+	defer m.requests.sharingRows(h.subject)()
 	for i, entry := range u.Entries {
 		if u.Forbidden != nil && m.mightSave(h, m.listable(entry)) {
 			return refuse(u.Forbidden.CloneVT())

@@ -47,9 +47,11 @@ type view struct {
 	live        map[uint64]*pb.RunRow
 	heads       *heads
 	lanes       *lanes
-	timerCache  *timerCache
-	history     history
-	memo        *Memo
+	// block is nil outside an upload.
+	block      *openBlock
+	timerCache *timerCache
+	history    history
+	memo       *Memo
 }
 
 // viewOf is where every query, sweep, count and digest gets its view, which has no clock yet.

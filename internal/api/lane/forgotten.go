@@ -53,12 +53,12 @@ func SentBefore(unixMS int64, id string, firstSentUnixMS int64) bool {
 }
 
 // Tell is Finish for a server or tractor that gave a request its id, and sent it once. It returns the caller's
-// receipt, which names the id if that may be needed. An id without a sequence is of no lane.
+// receipt, which names the id if that may be needed. The id need not be from the pool.
 func (p *Pool) Tell(id ID, receipt *tesselv1.Receipt) *tesselv1.Receipt {
 	if superseded(receipt) && receipt.AbandonedUnixMs == 0 { // The id is new, so it has not run. It was only made for the wrong era.
 		return refusal.Receipt(refusal.New(refusal.Unavailable, "this host has only now heard that the site was restored"))
 	}
-	if id.Sequence != 0 && p.Finish(id, receipt) {
+	if (id.Sequence != 0 || id.inBlock) && p.Finish(id, receipt) {
 		return receipt
 	}
 	return Stamp(receipt, id.Name, id.Sequence)

@@ -11,13 +11,14 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
-// ID is one request's place in a lane. Its sequence is never 0.
+// ID is one request's place in a lane, or else an id from a block, which has no sequence.
 type ID struct {
 	Name     string
 	Sequence uint64
 	group    uint8
 	// shelf is the index of its era in its pool.
-	shelf uint16
+	shelf   uint16
+	inBlock bool
 }
 
 // groups is a multiple of the usual counts of shards, so that a group lies within one.
@@ -36,6 +37,8 @@ type Pool struct {
 type shelf struct {
 	era  uint64
 	free [groups][]ID
+	// blocks has one for each group whose last answer was provisional.
+	blocks [groups]*block
 }
 
 // TakeIn returns an id for a request to a subject, whose site's era is as for NewNameIn.
@@ -49,8 +52,10 @@ func (p *Pool) TakeIn(era uint64, to subject.Hash) ID {
 		i, p.shelves = len(p.shelves), append(p.shelves, &shelf{era: era})
 	}
 	free := p.shelves[i].free[group]
-	if len(free) == 0 {
-		return ID{NewNameIn(era), 1, group, uint16(i)}
+	if b := p.shelves[i].blocks[group]; b != nil {
+		return ID{b.next(era), 0, group, uint16(i), true}
+	} else if len(free) == 0 {
+		return ID{NewNameIn(era), 1, group, uint16(i), false}
 	}
 	id := free[len(free)-1]
 	p.shelves[i].free[group] = free[:len(free)-1]
@@ -58,18 +63,25 @@ func (p *Pool) TakeIn(era uint64, to subject.Hash) ID {
 	return id
 }
 
-// Finish takes the last answer to the request that had id, and reports whether
-// it freed the lane. Unless the answer is Final the lane is
-// retired instead, so that the id can still be looked up or retried.
+// Finish takes the last answer to the request that had id, and reports whether its caller has no more need of the id.
+// Unless the answer is Final the lane is retired, so that the id can still be looked up or retried.
 func (p *Pool) Finish(id ID, last *tesselv1.Receipt) (freed bool) {
-	if !Final(last) || superseded(last) {
+	provisional := last.GetProvisionalRun() != 0
+	if freed = Final(last) && !superseded(last); !freed && (!provisional || id.inBlock) {
 		return false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	free := &p.shelves[id.shelf].free[id.group]
-	*free = append(*free, id)
-	return true
+	switch s := p.shelves[id.shelf]; {
+	case provisional && s.blocks[id.group] == nil:
+		s.blocks[id.group] = new(block)
+	case provisional:
+	case !id.inBlock:
+		s.free[id.group] = append(s.free[id.group], id)
+	case last.Position != 0: // A refusal that is not recorded says nothing of the link.
+		s.blocks[id.group] = nil
+	}
+	return freed
 }
 
 // Final reports whether a receipt leaves its caller no reason to send the request again, or to look it up.

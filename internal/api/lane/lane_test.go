@@ -52,3 +52,28 @@ func TestALaneIsRetiredWithoutAFinalAnswer(t *testing.T) {
 		require.NotEqual(t, id.Name, pool.TakeIn(0, 0).Name)
 	}
 }
+
+func TestProvisionalAnswersTurnAPoolToBlocksUntilAStepIsSaved(t *testing.T) {
+	var pool lane.Pool
+	provisional := &tesselv1.Receipt{Status: tesselv1.Status_PROVISIONAL, Position: 1, ProvisionalRun: 1}
+	require.False(t, pool.Finish(pool.TakeIn(5, 0), provisional))
+	names, blocks := map[string]bool{}, map[string]int{}
+	for range 3 * lane.BlockIDs {
+		id := pool.TakeIn(5, 0)
+		member, ok := lane.MemberOf(id.Name)
+		require.True(t, ok)
+		require.Zero(t, id.Sequence)
+		require.EqualValues(t, 5, lane.EraOf(id.Name))
+		require.Equal(t, id.Name, pool.Tell(id, provisional).RequestId)
+		names[id.Name] = true
+		blocks[member.Block]++
+	}
+	require.Len(t, names, 3*lane.BlockIDs)
+	require.Len(t, blocks, 3)
+
+	require.True(t, pool.Finish(pool.TakeIn(5, 0), refusal.Receipt(refusal.New(refusal.Invalid, "no"))))
+	last := pool.TakeIn(5, 0)
+	require.Zero(t, last.Sequence)
+	require.Empty(t, pool.Tell(last, &tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 2}).RequestId)
+	require.EqualValues(t, 1, pool.TakeIn(5, 0).Sequence)
+}

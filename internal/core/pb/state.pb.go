@@ -1131,7 +1131,9 @@ type RequestRow struct {
 	// The entry that answers the request, or 0 while it is queued.
 	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	// A tractor ran this request while another with the same id was queued, which therefore never runs.
-	Contested     bool `protobuf:"varint,40,opt,name=contested,proto3" json:"contested,omitempty"`
+	Contested bool `protobuf:"varint,40,opt,name=contested,proto3" json:"contested,omitempty"`
+	// Alone in the row of a block of ids: for each, its own 8 bytes, its digest and its position, big-endian.
+	Members       []byte `protobuf:"bytes,90,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1201,13 @@ func (x *RequestRow) GetContested() bool {
 		return x.Contested
 	}
 	return false
+}
+
+func (x *RequestRow) GetMembers() []byte {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 // FormsRow holds the newest version of each event in the entries that were marked `new_form`.
@@ -1545,14 +1554,15 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\vSheddingRow\x12\x17\n" +
 	"\anext_ms\x18\x01 \x01(\x04R\x06nextMs\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1a\n" +
-	"\bsignpost\x18\x03 \x01(\x04R\bsignpost:\x04\xf8\xf3(\x05\"\x94\x01\n" +
+	"\bsignpost\x18\x03 \x01(\x04R\bsignpost:\x04\xf8\xf3(\x05\"\xae\x01\n" +
 	"\n" +
 	"RequestRow\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x1c\n" +
-	"\tcontested\x18( \x01(\bR\tcontested\"1\n" +
+	"\tcontested\x18( \x01(\bR\tcontested\x12\x18\n" +
+	"\amembers\x18Z \x01(\fR\amembers\"1\n" +
 	"\bFormsRow\x12%\n" +
 	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"\x86\x02\n" +
 	"\aSiteRow\x12\x10\n" +
