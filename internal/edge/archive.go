@@ -98,8 +98,7 @@ func (l *ledger) sweep(ctx context.Context) (changed bool, err error) {
 		marks = append(marks, dedup.Mark{Fingerprint: learnt.Fingerprints[i], Sequence: learnt.Sequences[i]})
 	}
 	for _, row := range old {
-		id := row.decode(row.key).Id
-		marks = append(marks, markOf(id.Name, id.Sequence))
+		marks = append(marks, markOf(row.key.name, row.sequence))
 	}
 	if changed, err = l.seen.Expire(now); err == nil {
 		err = l.withRoom(ctx, func() error { return l.seen.Add(marks, now) })

@@ -60,6 +60,7 @@ type deaths struct {
 	counts *pb.Deaths
 	// file is nil if it could not be opened, and deciding is what it holds.
 	file     vfs.File
+	mapped   env.Mapped
 	deciding [places]uint64
 	flushed  map[pb.TrialInput]int
 	warned   bool
@@ -84,6 +85,7 @@ func openDeaths(cfg *Config, data *datadir.Folder, build string) *deaths {
 	d.file = file
 	d.clear()
 	d.warn(errors.Join(file.Sync(), env.SyncDir(cfg.Env.FS, cfg.DataDir)))
+	d.mapped = env.Map(file, len(left))
 	if barred := d.bar(encoderSuspect); barred != nil {
 		d.encoderBarredUntil = d.startedAt + restAfter(d.counts.ByInput[encoderSuspect])
 		d.log.Error("this tractor goes on without snapshots, since its state's encoder keeps killing it", "reason", barred)
@@ -234,7 +236,7 @@ func (d *deaths) clear() {
 }
 
 func (d *deaths) name(place int, suspect uint64) {
-	if d.deciding[place] = suspect; d.file != nil {
+	if d.deciding[place] = suspect; d.file != nil && !d.mapped.Store(8*place, suspect) {
 		_, err := d.file.WriteAt(binary.LittleEndian.AppendUint64(nil, suspect), int64(8*place))
 		d.warn(err)
 	}
@@ -253,7 +255,7 @@ func (d *deaths) close() (err error) {
 	defer d.mu.Unlock()
 	d.withdrawCalls()
 	if d.clear(); d.file != nil {
-		err = d.file.Close()
+		err = errors.Join(d.mapped.Close(), d.file.Close())
 	}
 	d.file, d.counts = nil, new(pb.Deaths)
 	return err

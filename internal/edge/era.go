@@ -36,6 +36,9 @@ func (l *ledger) mayHaveLost(req *tesselv1.SendRequest) *tesselv1.Receipt {
 
 // judgeDate is the answer to an id that the tractor does not know, if its date cannot rule out a retry. Otherwise it is nil.
 func (t *Tractor) judgeDate(req *tesselv1.SendRequest) *tesselv1.Receipt {
+	if lane.IsNew(req) {
+		return nil
+	}
 	l, now := t.ledger, t.ledger.clock.Bounds()
 	lost := lane.Losses{Era: l.era(), AbandonedUnixMS: l.abandonedUnixMS}
 	// A client dates its retries by the routes, which may have the abandonment of another shard.
@@ -46,7 +49,7 @@ func (t *Tractor) judgeDate(req *tesselv1.SendRequest) *tesselv1.Receipt {
 	if receipt := lost.Untimely(req, now); receipt != nil {
 		return receipt
 	}
-	if reached, _ := now.UnixMilli(); !l.allowsUndated && !lane.IsNew(req) && lost.LacksDate(req, reached) {
+	if reached, _ := now.UnixMilli(); !l.allowsUndated && lost.LacksDate(req, reached) {
 		return lane.NeedsDate(req.RequestId)
 	}
 	return nil

@@ -17,6 +17,8 @@ const (
 	frameBytes = uplink.CreditBytes
 	// markBytes is about how much of the spool is read in vain to find an entry.
 	markBytes = 8 << 10
+	// progressBytes is room for the note of progress that ends most frames.
+	progressBytes = 24
 )
 
 // flusher is the ledger's work with its disk.
@@ -32,6 +34,7 @@ type flusher struct {
 	checkpointEnd, checkpointSynced, checkpointSize uint64
 	// diskFull says that a write waits for room, and stranded that it has for long, with all else uploaded.
 	diskFull, stranded bool
+	ample              roomReading
 	// marks find the chain's entries in the spool.
 	marks []mark
 }
@@ -65,16 +68,17 @@ type mark struct{ position, offset uint64 }
 
 // write queues a record for the spool. then, which may be nil, is told once it is flushed.
 func (l *ledger) write(record *pb.SpoolRecord, then func(*pb.Result)) {
-	// Encoded messages that are joined decode as one, with all their records.
-	data := pb.Encode(&pb.Spooled{Records: []*pb.SpoolRecord{record}})
 	if last := len(l.unflushed) - 1; last < 0 || len(l.unflushed[last].data) >= frameBytes {
-		l.unflushed = append(l.unflushed, &frame{data: data})
-		l.end += spool.Size(len(data))
-	} else {
-		l.unflushed[last].data = append(l.unflushed[last].data, data...)
-		l.end += uint64(len(data))
+		l.unflushed = append(l.unflushed, new(frame))
+		l.end += spool.Size(0)
 	}
 	f := l.unflushed[len(l.unflushed)-1]
+	// Encoded messages that are joined decode as one, with all their records.
+	joined := pb.Spooled{Records: []*pb.SpoolRecord{record}}
+	at, size := len(f.data), joined.SizeVT()
+	f.data = slices.Grow(f.data, size+progressBytes)[:at+size]
+	_, _ = joined.MarshalToSizedBufferVT(f.data[at:]) // It cannot fail with room for its size.
+	l.end += uint64(size)
 	if f.add(record); then != nil {
 		f.then = append(f.then, then)
 	}
@@ -121,14 +125,15 @@ func (l *ledger) flush(ctx context.Context) error {
 	for _, f := range frames {
 		var written spool.Frame
 		err := l.withRoom(ctx, func() (err error) {
-			written, err = l.spool.Append(f.data)
+			if f.first != 0 {
+				written, err = l.spool.AppendSafe(f.data)
+			} else {
+				written, err = l.spool.Append(f.data)
+			}
 			return err
 		})
 		if err != nil {
 			return err
-		}
-		if f.first != 0 {
-			l.spool.KeepSafe()
 		}
 		l.mu.Lock()
 		l.noteFlushed(f.span, written.Offset)

@@ -20,28 +20,28 @@ type requestMemory struct {
 	bytes int
 }
 
-// requestKey is a request's name, after a byte that says whether that is a lane's.
-type requestKey string
+// requestKey is a request's name, and whether that is a lane's.
+type requestKey struct {
+	name string
+	lane bool
+}
 
 type requestRow struct {
-	encoded  string
-	at       time.Duration
-	position uint64
+	encoded            string
+	at                 time.Duration
+	position, sequence uint64
 }
 
-func keyOf(name string, sequence uint64) requestKey {
-	if sequence > 0 {
-		return requestKey("l" + name)
-	}
-	return requestKey("c" + name)
-}
+func keyOf(name string, sequence uint64) requestKey { return requestKey{name, sequence > 0} }
 
-func (row requestRow) bytes(key requestKey) int { return len(key) + len(row.encoded) + requestOverhead }
+func (row requestRow) bytes(key requestKey) int {
+	return len(key.name) + 1 + len(row.encoded) + requestOverhead
+}
 
 func (row requestRow) decode(key requestKey) *pb.Remembered {
 	remembered := new(pb.Remembered)
 	_ = remembered.UnmarshalVT([]byte(row.encoded)) // put encoded it.
-	remembered.Id.Name = string(key[1:])
+	remembered.Id.Name = key.name
 	return remembered
 }
 
@@ -56,8 +56,13 @@ func (m *requestMemory) get(name string, sequence uint64) *pb.Remembered {
 
 // outcome is what a shard would say of an id. A rejected request counts as unknown.
 func (m *requestMemory) outcome(name string, sequence uint64) *pb.Outcome {
-	switch known := m.get(name, sequence); {
-	case known == nil || known.Receipt.Status == tesselv1.Status_REJECTED || known.Id.Sequence < sequence:
+	key := keyOf(name, sequence)
+	row, found := m.rows[key]
+	if !found || row.sequence < sequence {
+		return nil
+	}
+	switch known := row.decode(key); {
+	case known.Receipt.Status == tesselv1.Status_REJECTED:
 		return nil
 	case known.Id.Sequence > sequence, known.Receipt.Position == 0:
 		return &pb.Outcome{Superseded: true}
@@ -68,7 +73,7 @@ func (m *requestMemory) outcome(name string, sequence uint64) *pb.Outcome {
 
 // passed reports whether a lane has gone on past a request. If the later one was rejected or spared, outcome knows of neither.
 func (m *requestMemory) passed(name string, sequence uint64) bool {
-	return m.get(name, sequence).GetId().GetSequence() > sequence
+	return m.rows[keyOf(name, sequence)].sequence > sequence
 }
 
 // add lets the first result of a request stand, unless that was lost.
@@ -82,8 +87,16 @@ func (m *requestMemory) put(key requestKey, r *pb.Remembered, at time.Duration) 
 	if m.rows == nil {
 		m.rows = map[requestKey]requestRow{}
 	}
-	m.remove(key)
-	row := requestRow{string(pb.Encode(&pb.Remembered{Id: &tesselv1.RequestID{Sequence: r.Id.Sequence}, Digest: r.Digest, Receipt: r.Receipt, Contested: r.Contested})), at, r.Receipt.GetPosition()}
+	if old, found := m.rows[key]; found {
+		m.bytes -= old.bytes(key)
+	}
+	// The name and the rest share their memory, which is not the entry's.
+	rest := pb.Remembered{Id: &tesselv1.RequestID{Sequence: r.Id.Sequence}, Digest: r.Digest, Receipt: r.Receipt, Contested: r.Contested}
+	both := make([]byte, len(key.name)+rest.SizeVT())
+	_, _ = rest.MarshalToSizedBufferVT(both[copy(both, key.name):]) // It cannot fail with room for its size.
+	text := string(both)
+	key.name = text[:len(key.name)]
+	row := requestRow{text[len(key.name):], at, r.Receipt.GetPosition(), r.Id.Sequence}
 	m.rows[key] = row
 	m.bytes += row.bytes(key)
 }
@@ -110,7 +123,7 @@ func (m *requestMemory) supersede() {
 // displaced reports whether supersede has taken a request's position. Its step may be among those that are left.
 func (m *requestMemory) displaced(name string, sequence uint64) bool {
 	row, found := m.rows[keyOf(name, sequence)]
-	return found && row.position == 0 && m.get(name, sequence).Id.Sequence == sequence
+	return found && row.position == 0 && row.sequence == sequence
 }
 
 // keepOnlyUnsaved forgets every answer that names a place in a history which was lost.
@@ -156,7 +169,7 @@ func (m *requestMemory) list(now time.Duration) [][]byte {
 	list := make([][]byte, 0, len(m.rows))
 	rest := &pb.Remembered{Id: new(tesselv1.RequestID)}
 	for key, row := range m.rows {
-		rest.Id.Name, rest.AgeSeconds = string(key[1:]), uint32((now-row.at)/time.Second)
+		rest.Id.Name, rest.AgeSeconds = key.name, uint32((now-row.at)/time.Second)
 		// Encoded messages that are joined decode as one.
 		list = append(list, append(pb.Encode(rest), row.encoded...))
 	}

@@ -17,7 +17,15 @@ const (
 	roomPatience = 2 * time.Minute
 	// spareRoom is for the largest frame with its spare copy, a checkpoint's growth, and the settlements that are still recorded.
 	spareRoom = 4 << 20
+	// With ampleRoom beyond what is needed, the disk is asked again only after roomPoll, or once the spool has taken half of that.
+	ampleRoom = 64 << 20
 )
+
+// roomReading says until which uptime, and which offset of the spool, the disk is taken to have room.
+type roomReading struct {
+	until time.Duration
+	end   uint64
+}
 
 // spoolFull also holds before the backlog has filled the disk, since only a checkpoint lets the spool be trimmed.
 // A small backlog is always allowed, so a tractor that is in touch works on with less room.
@@ -25,9 +33,17 @@ func (l *ledger) spoolFull() bool {
 	if backlog := l.backlog(); backlog <= inTouchBytes || backlog >= uint64(l.SpoolBytes) {
 		return backlog >= uint64(l.SpoolBytes)
 	}
+	now, coming := l.Env.Clock.Uptime(), l.end+l.onHostBytes
+	if now < l.ample.until && coming < l.ample.end {
+		return false
+	}
 	usage, err := l.Env.FS.GetDiskUsage(l.DataDir)
 	_, flushed := l.spool.Span()
-	return err == nil && usage.AvailBytes < l.end-flushed+l.onHostBytes+2*l.checkpointSize+spareRoom
+	needed := coming - flushed + 2*l.checkpointSize + spareRoom
+	if err == nil && usage.AvailBytes >= needed+ampleRoom {
+		l.ample = roomReading{now + roomPoll, coming + ampleRoom/2}
+	}
+	return err == nil && usage.AvailBytes < needed
 }
 
 // withRoom repeats a write while the disk is full. Each try must write all its bytes anew, since a failed flush may drop them.

@@ -202,7 +202,7 @@ func (t *Tractor) route(r *trip) {
 	l.mu.Lock()
 	var known *pb.Outcome
 	ours := req.Subject == t.cfg.Subject && l.trusted()
-	if ours && req.RequestId != "" && (r.cleared != nil || !l.mayBeLeft(req.RequestId, req.Sequence)) {
+	if ours && !r.fresh && req.RequestId != "" && (r.cleared != nil || !l.mayBeLeft(req.RequestId, req.Sequence)) {
 		known = l.outcome(req.RequestId, req.Sequence)
 	}
 	doubted := ours && !r.fresh && req.RequestId != "" && known == nil && !l.covers(r.cleared) && l.doubts(req.RequestId, req.Sequence)

@@ -174,6 +174,9 @@ func (rq *requestStore) draftRequest(d *draft) *pb.Result {
 	if handled.GetId().GetName() == "" {
 		return nil
 	}
+	if rq.mirrors && d.byTractor && d.head.InboxItems == 0 { // It knows of a request only by its copy there.
+		return nil
+	}
 	if rq.block != nil && rq.joinsBlock(d) {
 		d.request = memory{joinsBlock: true}
 		return nil
@@ -214,6 +217,9 @@ func (rq *requestStore) commitRequest(d *draft) {
 	if known.row != nil && d.taken == nil {
 		contested = rq.follows(idsMayBeContested) && known.anothers != known.row && known.row.Digest != handled.Digest
 		rq.markAnswered(d.head, id, d.entry.Position)
+	}
+	if rq.mirrors {
+		return
 	}
 	switch {
 	case id.Sequence == 0:

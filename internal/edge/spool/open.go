@@ -82,7 +82,7 @@ func (s *Spool) recover(i int, visit func(Frame) error) error {
 		at, mended := place(s.starts[i], frame.Offset), slices.Contains(found.mended, frame.Offset)
 		switch s.end = frame.End; {
 		case n == len(found.frames)-1 && (mended || i == len(s.starts)-1):
-			err = s.rewrite(s.starts[i], at, withSpares(at, frame))
+			err = s.rewrite(s.starts[i], at, withSpares(nil, at, frame))
 		case mended:
 			err = s.rewrite(s.starts[i], at, appendFrame(nil, frame.Offset, frame.Data))
 		}

@@ -1,5 +1,7 @@
 package spool
 
+import "sync"
+
 // Only a later frame shows that one was flushed, so damage to the newest would
 // look like a write that a crash cut short. Each write therefore ends with a spare
 // copy of its frame, in a block of its own, and the next write overwrites that.
@@ -13,15 +15,22 @@ const (
 
 func nextBlock(at int) int { return (at + blockBytes - 1) / blockBytes * blockBytes }
 
-// withSpares returns what to write for a frame, at a place in its file.
-func withSpares(at int, frame Frame, earlier ...Frame) []byte {
-	out := appendFrame(make([]byte, 0, 2*Size(len(frame.Data))+blockBytes+spareHeaderBytes), frame.Offset, frame.Data)
-	for _, spared := range append([]Frame{frame}, earlier...) {
-		out = append(out, make([]byte, nextBlock(at+len(out))-at-len(out))...)
-		// The inverted offset keeps it from being taken for a frame.
-		out = appendFrame(order.AppendUint64(out, spared.Offset), ^spared.Offset, spared.Data)
+// buffers have room for the usual write. It is mostly padding, and fresh memory for it would be most of a tractor's garbage.
+var buffers = sync.Pool{New: func() any { return new(make([]byte, 0, 4*blockBytes)) }}
+
+// withSpares returns what to write for a frame, at a place in its file. room is empty.
+func withSpares(room []byte, at int, frame Frame, earlier ...Frame) []byte {
+	out := appendSpare(appendFrame(room, frame.Offset, frame.Data), at, frame)
+	for _, spared := range earlier {
+		out = appendSpare(out, at, spared)
 	}
 	return out
+}
+
+func appendSpare(out []byte, at int, frame Frame) []byte {
+	out = append(out, make([]byte, nextBlock(at+len(out))-at-len(out))...)
+	// The inverted offset keeps it from being taken for a frame.
+	return appendFrame(order.AppendUint64(out, frame.Offset), ^frame.Offset, frame.Data)
 }
 
 // findSpare returns the earliest frame, at or after an offset, of which a segment's content has a sound spare.
@@ -46,5 +55,11 @@ func endsInSpare(content []byte, start, end uint64) bool {
 	return ok && offset+Size(len(data)) == end
 }
 
-// KeepSafe has the newest frame keep its spare while others follow, until this is called again.
-func (s *Spool) KeepSafe() { s.safe = []Frame{s.last} }
+// AppendSafe is Append for a frame that keeps its spare while others follow, until this is called again.
+func (s *Spool) AppendSafe(data []byte) (Frame, error) {
+	frame, err := s.append(data, nil)
+	if err == nil {
+		s.safe = append(s.safe[:0], frame)
+	}
+	return frame, err
+}

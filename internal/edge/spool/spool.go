@@ -28,7 +28,7 @@ type Frame struct {
 	Offset, End uint64
 }
 
-// Spool is safe for one writer, which calls Append, KeepSafe, Trim and Salvage, beside any number of readers.
+// Spool is safe for one writer, which calls Append, AppendSafe, Trim and Salvage, beside any number of readers.
 type Spool struct {
 	fs  vfs.FS
 	dir string
@@ -55,15 +55,21 @@ func (s *Spool) Span() (start, end uint64) {
 }
 
 // Append writes a frame and flushes it. It keeps data, which must not change. After an error it may be given only the same data again.
-func (s *Spool) Append(data []byte) (Frame, error) {
+func (s *Spool) Append(data []byte) (Frame, error) { return s.append(data, s.safe) }
+
+func (s *Spool) append(data []byte, safe []Frame) (Frame, error) {
 	if s.end-s.starts[len(s.starts)-1] >= segmentBytes {
 		if err := s.beginSegment(); err != nil {
 			return Frame{}, err
 		}
+		safe = nil
 	}
 	frame := Frame{data, s.end, s.end + Size(len(data))}
 	at := place(s.starts[len(s.starts)-1], s.end)
-	if _, err := s.file.WriteAt(withSpares(at, frame, s.safe...), int64(at)); err != nil {
+	buffer := buffers.Get().(*[]byte)
+	out := withSpares((*buffer)[:0], at, frame, safe...)
+	_, err := s.file.WriteAt(out, int64(at))
+	if buffers.Put(buffer); err != nil {
 		return Frame{}, err
 	}
 	if err := s.file.SyncData(); err != nil {

@@ -121,8 +121,10 @@ func TestDamageToTheHeaderOrTheLastFrameLosesNothing(t *testing.T) {
 }
 
 func TestAFrameThatIsKeptSafeOutlastsDamageThoughOthersFollow(t *testing.T) {
-	fs, s, want := filled(t, 1, 20)
-	s.KeepSafe()
+	fs, s, _ := filled(t, 0, 0)
+	safe, err := s.AppendSafe(make([]byte, 20))
+	require.NoError(t, err)
+	want := []Frame{safe}
 	for _, size := range []int{5, 2 * blockBytes, 7} {
 		frame, err := s.Append(make([]byte, size))
 		require.NoError(t, err)
