@@ -65,9 +65,9 @@ func (t Tractors) crews(plan *scenario.Plan, tractors []uint32) (crews [][]uint3
 	return slices.AppendSeq(crews, slices.Chunk(sharing, crewSize))
 }
 
-// crewThreads is a crew's GOMAXPROCS. A second thread spends most of its time being woken, unless there is a backlog.
-func crewThreads(plan *scenario.Plan, tractors []uint32) int {
-	if len(tractors) == 1 || plan.Strikes(tractors[0], leavesBacklog) {
+// crewThreads is a crew's GOMAXPROCS. A tractor that is alone has as many as a real one. In a larger crew a second thread spends most of its time being woken.
+func crewThreads(tractors []uint32) int {
+	if len(tractors) == 1 {
 		return 2
 	}
 	return 1
@@ -80,7 +80,7 @@ func (t Tractors) add(fleet *runner.Fleet, wires *network, plan *scenario.Plan, 
 		if len(tractors) > 1 {
 			name += "-and-others"
 		}
-		fixed.Tractors, fixed.Record, fixed.Threads, fixed.Lossy = tractors, t.Record, crewThreads(plan, tractors), plan.Strikes(tractors[0], losesUnflushed)
+		fixed.Tractors, fixed.Record, fixed.Threads, fixed.Lossy = tractors, t.Record, crewThreads(tractors), plan.Strikes(tractors[0], losesUnflushed)
 		m, err := newMachine(name, filepath.Join(t.Spools, name), logs, fixed)
 		if err != nil {
 			return err
