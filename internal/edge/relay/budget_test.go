@@ -1,10 +1,12 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
 )
 
 func lineOf(b *budget, count int) (links []*account) {
@@ -96,4 +98,41 @@ func TestSlowTractorsAtTheFrontStarveNoOthers(t *testing.T) {
 		require.False(t, b.spend(l))
 	}
 	require.Zero(t, b.out)
+}
+
+// syncTime plays a storm in which a credit is good for ten uploads a review, and returns how long it took and the most credit that was out.
+func syncTime(backlog uint64, latency func(review, out int) time.Duration) (took time.Duration, most int) {
+	b := newBudget()
+	b.calm = time.Millisecond
+	for _, l := range lineOf(b, 200) {
+		b.hear(l, backlog)
+	}
+	for review := 0; len(b.line) > 0; review++ {
+		for range 10 {
+			for _, l := range slices.Clone(b.line[:min(len(b.line), maxCredits)]) {
+				for range l.granted {
+					b.spend(l)
+					b.repay(l)
+				}
+				b.want(l, l.backlog > 0)
+			}
+		}
+		b.measure(latency(review, b.out))
+		b.review()
+		took, most = took+uplink.Beat, max(most, b.out)
+	}
+	return took, most
+}
+
+func TestAStormEndsInTimeThoughWaitsVaryForOtherReasons(t *testing.T) {
+	// Every third review is calm. With two credits it would take 100 s, and with six 33.
+	took, most := syncTime(100*uplink.CreditBytes, func(review, _ int) time.Duration { return time.Duration(1+review%3*8) * time.Millisecond })
+	require.InDelta(t, syncAim.Seconds(), took.Seconds(), 5)
+	require.LessOrEqual(t, most, 10)
+}
+
+func TestAStormThatHoldsCommandsUpIsLateInstead(t *testing.T) {
+	took, most := syncTime(400*uplink.CreditBytes, func(_, out int) time.Duration { return time.Duration(1+max(0, out-4)*5) * time.Millisecond })
+	require.Greater(t, took, 2*syncAim)
+	require.LessOrEqual(t, most, 10)
 }

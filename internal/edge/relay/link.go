@@ -98,7 +98,9 @@ func (l *link) heartbeat(up *pb.Up) error {
 			// The tractor has dropped the credit of any earlier use of this link.
 			l.budget.want(&l.account, false)
 		}
-		down.Leader = l.otherLeader()
+		if down.Leader = l.otherLeader(); up.WantsCredit {
+			l.budget.hear(&l.account, up.Link.BacklogBytes)
+		}
 	} else {
 		down.Server, down.Room = l.Roster.Name(), l.Roster.View().Heard[l.Roster.Name()].GetRoom()
 	}
