@@ -119,6 +119,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 
 - [The tractor's host](tractor-host.md): one host library for servers and tractors.
 - [Ids on board](tractor-ids.md): a day's request ids on a tractor.
+- [Ids in blocks](ids-in-blocks.md): cheap ids for a tractor's offline requests.
 - [Ids that are not on board](ids-that-a-tractor-cannot-know.md): what a tractor cannot say of a request.
 - [Repairs](tractor-repairs.md): reboots, outages and damaged spools.
 - [Dating by uptime](dating-by-uptime.md): the time after a reboot with no link.

@@ -112,7 +112,7 @@ func (rq *requestStore) joinsBlock(d *draft) bool {
 		b.members, b.earlier, b.stored = append(b.members, members...), earlier, len(members)
 	}
 	return len(b.members) < ids.BlockIDs*memberBytes && findMember(b.members, m.Text) == nil && findMember(b.earlier, m.Text) == nil &&
-		(h.MailItems == 0 || rq.waiting(h, aboutRequest(id)) == nil) && rq.parkedRequest(h, id) == nil
+		(h.MailItems == 0 || rq.waiting(h, aboutRequest(id)) == nil) && (h.ParkedItems == 0 || rq.parkedRequest(h, id) == nil)
 }
 
 // addMember follows joinsBlock.
