@@ -19,8 +19,8 @@ func blockID(block, member int) *tesselv1.RequestID {
 	return &tesselv1.RequestID{Name: fmt.Sprintf("77%08d%08d~1", block, member)}
 }
 
-func blockIDs(block, from, to int) (ids []*tesselv1.RequestID) {
-	for member := from; member < to; member++ {
+func blockIDs(block, count int) (ids []*tesselv1.RequestID) {
+	for member := range count {
 		ids = append(ids, blockID(block, member))
 	}
 	return ids
@@ -47,7 +47,7 @@ func onTractor(t *testing.T) *rig {
 func TestTheIDsOfABlockShareARowAndEachKeepsItsResult(t *testing.T) {
 	r := onTractor(t)
 	rows := len(r.tables.rows)
-	ids := append(blockIDs(1, 0, lane.BlockIDs), blockIDs(2, 0, 50)...)
+	ids := append(blockIDs(1, lane.BlockIDs), blockIDs(2, 50)...)
 	r.ok(r.uploadIDs(ids[:100]...))
 	second := r.uploadIDs(ids[100:]...)
 	r.ok(second)
@@ -71,7 +71,7 @@ func TestTheIDsOfABlockShareARowAndEachKeepsItsResult(t *testing.T) {
 
 func TestABlockWithTooManyIDsForgetsNone(t *testing.T) {
 	r := onTractor(t)
-	ids := blockIDs(1, 0, lane.BlockIDs+20)
+	ids := blockIDs(1, lane.BlockIDs+20)
 	r.ok(r.uploadIDs(ids...))
 	want := map[uint64]bool{}
 	for i, id := range ids {
@@ -107,7 +107,7 @@ func TestTheFirstResultOfAnIDInABlockStands(t *testing.T) {
 
 func TestAnIDInABlockAnswersItsQueuedCopyOrContestsAnother(t *testing.T) {
 	r := onTractor(t)
-	ids := blockIDs(1, 0, 4)
+	ids := blockIDs(1, 4)
 	r.ok(st.Queue(job, ids[1], []byte("x")))
 	r.ok(st.Queue(job, ids[2], []byte("y")))
 	upload := r.uploadIDs(ids...)
@@ -121,7 +121,7 @@ func TestAnIDInABlockAnswersItsQueuedCopyOrContestsAnother(t *testing.T) {
 
 func TestARejectedStepLeavesItsIDOutOfItsBlock(t *testing.T) {
 	r := onTractor(t)
-	ids := blockIDs(1, 0, 3)
+	ids := blockIDs(1, 3)
 	upload := r.uploadIDs(ids...)
 	entries := upload.GetUpload().Entries
 	entries[2] = pb.Encode(&entry{Position: 4, Epoch: 1, Run: firstBoot, Takes: 9, Request: &tesselv1.Handled{Id: ids[2], Digest: chain.Digest(job, "", nil)}})
