@@ -281,7 +281,7 @@ func (c *Client) endAttempt(k *call, receipt *tesselv1.Receipt, answered bool) {
 	if c.observe != nil {
 		c.observe(Attempt{Request: k.original, Number: k.attempts, Server: k.link.server.address, Receipt: receipt, Answered: answered})
 	}
-	if k.link.windows.discount(k) {
+	if k.link.windows.discount(k, c.ticks-k.sentAt) {
 		k.link.ready.Ring()
 	}
 	k.link.sent.Remove(k.tag)

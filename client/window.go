@@ -7,6 +7,7 @@ import (
 
 // A server reads a busy stream no faster than it answers it. If one slow subject filled the stream's
 // room there, every request behind would go at that subject's pace. So its surplus waits in the client.
+// A subject that is only busy is answered as soon as any other, and earns a window as wide as it needs.
 
 // subjectWindow is how many attempts a link must have under way before it counts them by subject, and how many its subjects with backlogs then share.
 const subjectWindow = 1024
@@ -14,20 +15,37 @@ const subjectWindow = 1024
 // leastWindow is what any subject may have. One that has as many has a backlog.
 const leastWindow = 8
 
+const (
+	// ownQueueTicks is how much longer than others a subject's attempts may take, on average, while its window widens.
+	ownQueueTicks = 0.5
+	// usualTicks follows about so many attempts, and fades over so many of backlogs.
+	usualAttempts, fadeAttempts = 64, 1024
+)
+
+// window is one subject's.
+type window struct {
+	open int32
+	// earned is room beyond its share.
+	earned float32
+}
+
 // windows shares a busy link among subjects.
 type windows struct {
-	open     map[subject.Hash]int
+	of       map[subject.Hash]window
 	backlogs int
+	// usualTicks is how long the attempts of subjects with no backlog take.
+	usualTicks float32
 	// surplus holds the calls of subjects that had no room. Like those in the link's queue, they have not been sent.
 	surplus map[subject.Hash]*fifo.Queue[*call]
 }
 
 func newWindows() windows {
-	return windows{open: map[subject.Hash]int{}, surplus: map[subject.Hash]*fifo.Queue[*call]{}}
+	return windows{of: map[subject.Hash]window{}, surplus: map[subject.Hash]*fifo.Queue[*call]{}}
 }
 
 func (w *windows) hasRoom(to subject.Hash) bool {
-	return w.open[to] < max(subjectWindow/max(w.backlogs, 1), leastWindow)
+	own := w.of[to]
+	return int(own.open) < min(max(subjectWindow/max(w.backlogs, 1), leastWindow)+int(own.earned), subjectWindow)
 }
 
 // setAside keeps a call if it must wait its subject's turn.
@@ -47,28 +65,39 @@ func (w *windows) setAside(k *call) bool {
 // count notes an attempt that begins. One that awaits settlements is free, since its server stops counting it once its step is saved.
 func (w *windows) count(k *call, underWay int) {
 	if k.counted = underWay >= subjectWindow && k.awaitUntil.IsZero(); k.counted {
-		if w.open[k.to.hash]++; w.open[k.to.hash] == leastWindow {
+		own := w.of[k.to.hash]
+		if own.open++; own.open == leastWindow {
 			w.backlogs++
 		}
+		w.of[k.to.hash] = own
 	}
 }
 
-// discount notes an attempt that ends, and reports whether a call was waiting for that.
-func (w *windows) discount(k *call) bool {
+// discount notes an attempt that ends after some ticks, and reports whether a call was waiting for that.
+func (w *windows) discount(k *call, ticks int) bool {
 	if !k.counted {
 		return false
 	}
 	k.counted = false
-	left := w.open[k.to.hash] - 1
-	if left == leastWindow-1 {
+	own, waits := w.of[k.to.hash], w.surplus[k.to.hash] != nil
+	if sooner := w.usualTicks - float32(ticks); own.open < leastWindow {
+		w.usualTicks -= sooner / usualAttempts
+	} else {
+		w.usualTicks -= w.usualTicks / fadeAttempts
+		if own.earned += min(sooner+ownQueueTicks, 1); !waits {
+			own.earned = min(own.earned, float32(own.open))
+		}
+		own.earned = min(max(own.earned, 0), subjectWindow)
+	}
+	if own.open--; own.open == leastWindow-1 {
 		w.backlogs--
 	}
-	if left > 0 {
-		w.open[k.to.hash] = left
+	if own.open > 0 {
+		w.of[k.to.hash] = own
 	} else {
-		delete(w.open, k.to.hash)
+		delete(w.of, k.to.hash)
 	}
-	return w.surplus[k.to.hash] != nil
+	return waits
 }
 
 // queues yields each of the link's queues of calls that have not been sent.

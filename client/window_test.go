@@ -98,3 +98,35 @@ func TestSeveralSubjectsWithBacklogsHoldUpNoOtherOnTheirStream(t *testing.T) {
 		require.Less(c, time.Since(began), 100*time.Millisecond, "the slow subjects fill the stream")
 	})
 }
+
+func TestABusySubjectThatKeepsUpWaitsNoLongerThanOthers(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		const save = 30 * time.Millisecond
+		c.onSend(func(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+			time.AfterFunc(save, func() { done(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 1}) })
+		})
+		shared := c.connect(addresses)
+		var answered sync.WaitGroup
+		defer answered.Wait()
+		send := func(subject string) {
+			answered.Add(1)
+			shared.SendAsync(&tesselv1.SendRequest{Subject: subject, Command: "c"}, time.Now().Add(time.Minute), func(*tesselv1.Receipt) { answered.Done() })
+		}
+		for round := range 100 {
+			for i := range 60 {
+				send(tractor)
+				for range 4 {
+					send(fmt.Sprint("north/tractor/busy", i))
+				}
+				for j := range 4 {
+					send(fmt.Sprint("north/tractor/calm", round%10, "-", i, "-", j))
+				}
+			}
+			time.Sleep(save / 3)
+		}
+		began := time.Now()
+		_, err := shared.Send(c.Context(), &tesselv1.SendRequest{Subject: tractor, Command: "c"})
+		require.NoError(c, err)
+		require.Less(c, time.Since(began), 2*save)
+	})
+}
