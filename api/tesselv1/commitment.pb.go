@@ -355,7 +355,7 @@ type Commitment struct {
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The position of the entry that opened it.
 	OpenedAt uint64 `protobuf:"varint,6,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
-	// True until the site grants a key that the application chose.
+	// True until an entry records that the site has granted a key that the application chose. With a release, its call starts as soon as the key is granted, and may be under way.
 	AwaitingKey bool `protobuf:"varint,7,opt,name=awaiting_key,json=awaitingKey,proto3" json:"awaiting_key,omitempty"`
 	// It was opened by an echo, so the action may have run under another id and key.
 	Reopened bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`

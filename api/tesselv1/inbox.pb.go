@@ -1188,8 +1188,10 @@ type KeyVerdict struct {
 	// Who has the key, if it was not granted.
 	HolderSubject    string `protobuf:"bytes,3,opt,name=holder_subject,json=holderSubject,proto3" json:"holder_subject,omitempty"`
 	HolderCommitment string `protobuf:"bytes,4,opt,name=holder_commitment,json=holderCommitment,proto3" json:"holder_commitment,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// No earlier grant has let the action start. So a release that was made before the key was granted has not been used, and never will be.
+	Unstarted     bool `protobuf:"varint,5,opt,name=unstarted,proto3" json:"unstarted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyVerdict) Reset() {
@@ -1248,6 +1250,13 @@ func (x *KeyVerdict) GetHolderCommitment() string {
 		return x.HolderCommitment
 	}
 	return ""
+}
+
+func (x *KeyVerdict) GetUnstarted() bool {
+	if x != nil {
+		return x.Unstarted
+	}
+	return false
 }
 
 // MoveWish asks the holder to hand the subject over.
@@ -1459,7 +1468,7 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"commitment\x18\x01 \x01(\tR\n" +
 	"commitment\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x9a\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xbe\x01\n" +
 	"\n" +
 	"KeyVerdict\x12\x1e\n" +
 	"\n" +
@@ -1467,7 +1476,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"commitment\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12%\n" +
 	"\x0eholder_subject\x18\x03 \x01(\tR\rholderSubject\x12+\n" +
-	"\x11holder_commitment\x18\x04 \x01(\tR\x10holderCommitment\"R\n" +
+	"\x11holder_commitment\x18\x04 \x01(\tR\x10holderCommitment\x12\"\n" +
+	"\tunstarted\x18\x05 \x01(\bB\x04\xf8\xf3(\aR\tunstarted\"R\n" +
 	"\bMoveWish\x120\n" +
 	"\thand_over\x18\x01 \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"4\n" +

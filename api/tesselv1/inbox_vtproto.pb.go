@@ -456,6 +456,7 @@ func (m *KeyVerdict) CloneVT() *KeyVerdict {
 	r.Granted = m.Granted
 	r.HolderSubject = m.HolderSubject
 	r.HolderCommitment = m.HolderCommitment
+	r.Unstarted = m.Unstarted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1714,6 +1715,16 @@ func (m *KeyVerdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unstarted {
+		i--
+		if m.Unstarted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.HolderCommitment) > 0 {
 		i -= len(m.HolderCommitment)
 		copy(dAtA[i:], m.HolderCommitment)
@@ -2419,6 +2430,9 @@ func (m *KeyVerdict) SizeVT() (n int) {
 	l = len(m.HolderCommitment)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unstarted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5200,6 +5214,26 @@ func (m *KeyVerdict) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HolderCommitment = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unstarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unstarted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8233,6 +8267,26 @@ func (m *KeyVerdict) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HolderCommitment = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unstarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unstarted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

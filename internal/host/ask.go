@@ -29,9 +29,9 @@ type closer chan struct{}
 
 func (c closer) Answer(bool, *tesselv1.Refusal) { close(c) }
 
-// Grant has a subject that is held here record that a commitment was granted its key. It never blocks. If it
-// returns true it calls done once, unless the host closes, and says whether such a step is saved. done must not block.
-func (h *Host) Grant(subject, commitment string, done func(recorded bool)) bool {
+// Grant offers a key's grant to a subject that is held here; see actor.Grant. It never blocks.
+// If it returns true it calls done once, unless the host closes. done must not block.
+func (h *Host) Grant(subject, commitment string, first bool, done func(recorded, used bool)) bool {
 	t := h.runnerOf(subject)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -39,7 +39,7 @@ func (h *Host) Grant(subject, commitment string, done func(recorded bool)) bool 
 	if a == nil || t.closed || a.heldBy.Load() != t.Run.Load() {
 		return false
 	}
-	t.post(a, &actor.Grant{Asker: yesOrNo(done), Commitment: commitment})
+	t.post(a, &actor.Grant{Commitment: commitment, First: first, Done: done})
 	return true
 }
 

@@ -119,6 +119,12 @@ func (s *scratch) carryOut() {
 		t.listeners.take(s.Notices, s)
 		s.Notices = emptied(s.Notices)
 	}
+	if len(s.Grants) > 0 {
+		for _, g := range s.Grants {
+			g.Done(g.Recorded, g.Used)
+		}
+		s.Grants = emptied(s.Grants)
+	}
 }
 
 // deliver does the rest.

@@ -57,6 +57,9 @@ func (a *resident) Forgone(c *calls.Call, denied *pb.Result) {
 	a.Post(actor.Forgone{Call: c, Denied: denied})
 }
 
+// KeyOverdue implements calls.Owner.
+func (a *resident) KeyOverdue(c *calls.Call) { a.Post(actor.KeyOverdue{Call: c}) }
+
 // Checked implements calls.Owner.
 func (a *resident) Checked(c *calls.Check) { a.Post(actor.Checked{Check: c}) }
 

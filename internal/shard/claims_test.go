@@ -19,12 +19,12 @@ func TestABatchOfClaimsGrantsOnlyFreeKeysAndDeniesNone(t *testing.T) {
 	r.ok(r.begin(other, runB, keyed("d", "k")))
 	batch := st.Claims(shard.LoneClaim{From: job, Key: "k", Commitment: "c"}, shard.LoneClaim{From: other, Key: "k", Commitment: "d"}, shard.LoneClaim{From: job, Key: "free", Commitment: "e"})
 	require.Equal(t, []bool{true, false, true}, r.ok(batch).Granted)
-	require.Equal(t, []bool{true, false, true}, r.idle(batch).Granted)
+	require.Equal(t, []bool{false, false, false}, r.idle(batch).Granted, "only a first grant may start a call")
 
 	r.ok(r.change(job, st.Settle("c", cancelled, unstarted), st.Settle("e", cancelled, unstarted)))
 	r.carry()
 	require.True(t, r.verdict(other, "d").Granted)
-	require.Equal(t, []bool{false, true, false}, r.idle(batch).Granted, "a late repeat takes no key that was given up")
+	require.Equal(t, []bool{false, false, false}, r.idle(batch).Granted, "a late repeat takes no key that was given up")
 }
 
 func TestAMalformedBatchOfClaimsTakesNoKey(t *testing.T) {

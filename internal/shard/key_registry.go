@@ -19,6 +19,7 @@ import (
 type keyRegistry struct {
 	keyRows
 	*applying
+	view *view
 	// row is what each new holder's is encoded from.
 	row tesselv1.KeyVerdict
 }
@@ -83,10 +84,15 @@ func (k *keyRegistry) grantFree(c *pb.Claims) *pb.Result {
 		if _, unknown := slices.BinarySearch(finding.GetExcept(), uint32(i)); unknown {
 			continue
 		}
-		denied, rival := k.take(key, c.Subjects[i], c.Commitments[i])
-		granted[i] = denied == nil && rival == nil
+		denied, rival, first := k.take(key, c.Subjects[i], c.Commitments[i])
+		granted[i] = first || denied == nil && rival == nil && !k.follows(firstGrantsAreKnown)
 	}
-	return &pb.Result{Granted: granted}
+	return &pb.Result{Granted: granted, FirstGrants: k.knowsAllGrants()}
+}
+
+// knowsAllGrants reports whether the rows prove that a claim has had no grant before.
+func (k *keyRegistry) knowsAllGrants() bool {
+	return k.follows(firstGrantsAreKnown) && k.view.loss() == nil
 }
 
 // finding returns that of the command which is being applied, unless a seal has made it void.
@@ -126,34 +132,38 @@ func (k rowKey) denied(key, subject, id string) rowKey {
 	return k.tag(byte(deniedTable)).text(key).text(subject).last(id)
 }
 
-// take gives a claim its key, unless it was denied before or a rival has that.
-func (k *keyRegistry) take(key, subject, id string) (denied, rival *tesselv1.KeyVerdict) {
+// take gives a claim its key, unless it was denied before or a rival has that. first says that the key was free.
+func (k *keyRegistry) take(key, subject, id string) (denied, rival *tesselv1.KeyVerdict, first bool) {
 	if denied := k.read(keyRoom().denied(key, subject, id)); denied != nil {
-		return denied, nil
+		return denied, nil, false
 	}
 	switch owner := k.read(keyRoom().owner(key)); {
 	case owner == nil:
 		k.row.HolderSubject, k.row.HolderCommitment = subject, id
 		k.write(keyRoom().owner(key), &k.row)
 		k.row.HolderSubject, k.row.HolderCommitment = "", ""
+		return nil, nil, true
 	case owner.HolderSubject != subject || owner.HolderCommitment != id:
-		return nil, owner
+		return nil, owner, false
 	}
-	return nil, nil
+	return nil, nil, false
 }
 
 // claim gives a verdict, or names the holder if that is not the one that was asked.
 func (k *keyRegistry) claim(key, subject, id string, asked *pb.KeyHolder) (*tesselv1.KeyVerdict, *pb.KeyHolder) {
-	switch denied, rival := k.take(key, subject, id); {
+	switch denied, rival, first := k.take(key, subject, id); {
 	case denied != nil:
+		// A row with no holder is that of an unclaim or an import, which may have followed a grant.
+		denied.Unstarted = denied.HolderSubject != "" && k.knowsAllGrants()
 		return denied, nil
 	case rival == nil:
-		return &tesselv1.KeyVerdict{Commitment: id, Granted: true}, nil
+		return &tesselv1.KeyVerdict{Commitment: id, Granted: true, Unstarted: first && k.knowsAllGrants()}, nil
 	case k.follows(denialsAskTheHolder) && (rival.HolderSubject != asked.GetSubject() || rival.HolderCommitment != asked.GetCommitment()):
 		return nil, &pb.KeyHolder{Key: strings.Clone(key), Subject: rival.HolderSubject, Commitment: rival.HolderCommitment, Own: rival.HolderSubject == subject}
 	default:
 		rival.Commitment = id
 		k.write(keyRoom().denied(key, subject, id), rival)
+		rival.Unstarted = k.knowsAllGrants()
 		return rival, nil
 	}
 }

@@ -89,7 +89,7 @@ func TestAKeyHasOneHolderAtATime(t *testing.T) {
 	r.ok(r.begin(other, runB, keyed("d", "k")))
 	loser := st.Deliver(r.fronts()[0])
 	r.carry()
-	require.Equal(t, (&tesselv1.KeyVerdict{Commitment: "d", HolderSubject: job, HolderCommitment: "c"}).String(), r.inbox(other)[0].GetVerdict().String())
+	require.Equal(t, (&tesselv1.KeyVerdict{Commitment: "d", HolderSubject: job, HolderCommitment: "c", Unstarted: true}).String(), r.inbox(other)[0].GetVerdict().String())
 	require.True(t, r.idle(winner).Delivered.Verdicts[0].Granted)
 
 	r.ok(r.take(job, st.Grant("c"), st.Release("c"), st.HandBack("c"), st.Settle("c", cancelled, unstarted)))

@@ -31,7 +31,7 @@ func purpose(c *tesselv1.Commitment) string {
 }
 
 func flags(c *tesselv1.Commitment) (flags []string) {
-	if c.AwaitingKey {
+	if c.AwaitingKey && c.Release == nil {
 		flags = append(flags, "awaiting its key")
 	}
 	if to := c.Promise.GetDestination(); to != "" {

@@ -60,7 +60,7 @@ func (s Step) guardRelease(r *Record, _ *Change) string {
 	switch c := r.Commitment; {
 	case c.Release != nil && !MayRepeat(c):
 		return releasedAlready
-	case c.AwaitingKey:
+	case c.AwaitingKey && (s.Format < ReleasesEarly || s.ByTractor || !mayReleaseEarly(c, s.Entry)):
 		return awaitsKey
 	case s.releasesAhead(c):
 		return "the commitment that it follows is not fulfilled"
@@ -77,6 +77,8 @@ func (s Step) guardHandBack(r *Record, _ *Change) string {
 		return calledBefore
 	case c.Acceptance != nil:
 		return wasAccepted
+	case provesUnused(s.Taken.GetVerdict(), c):
+		return ""
 	case InDoubt.Has(c) && c.EchoMs == 0 && !s.FirstRules:
 		return unless(s.reportOn(c).GetUnstarted(), "it is in doubt, and the run that has the release has not said that it never started")
 	case InDoubt.Has(c) || s.orphaned(r):

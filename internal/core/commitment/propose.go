@@ -39,7 +39,9 @@ func Promise(id string, promise *tesselv1.Promise) *Change {
 
 // GrantKey records that the site has granted a chosen key.
 func GrantKey(id string) *Change {
-	return &Change{Id: id, Change: &tesselv1.CommitmentChange_KeyGranted{KeyGranted: true}}
+	change, sort := changeOf(id, tesselv1.CommitmentChange_KeyGranted{KeyGranted: true})
+	change.Change = sort
+	return change
 }
 
 // Doubt puts a commitment in doubt.
@@ -93,10 +95,14 @@ func Start(c *tesselv1.Commitment, admits func(*tesselv1.Commitment) bool) *Chan
 	case !Due(c) || c.AwaitingKey || c.CancelRequested || !admits(c):
 		return nil
 	default:
-		change, sort := changeOf(c.Id, tesselv1.CommitmentChange_Release{Release: true})
-		change.Change = sort
-		return change
+		return releasing(c.Id)
 	}
+}
+
+func releasing(id string) *Change {
+	change, sort := changeOf(id, tesselv1.CommitmentChange_Release{Release: true})
+	change.Change = sort
+	return change
 }
 
 // HandBack takes back a release that its run has not started and never will. A repeat goes back in doubt. c must not be nil.
@@ -162,9 +168,11 @@ func OnVerdict(c *tesselv1.Commitment, verdict *tesselv1.KeyVerdict, h Holder) *
 	}
 	lost := fmt.Sprintf("key %q is held by commitment %s of %s", c.Promise.Key, verdict.HolderCommitment, verdict.HolderSubject)
 	switch {
+	case c.EchoMs == 0 && c.Release != nil:
+		return RequestCancel(c, h.Self().Name) // A grant that the key's shard has lost may have let it start.
 	case c.EchoMs == 0:
 		return settling(c.Id, unstarted(h.Self().Name, lost))
-	case Claiming.Has(c):
+	case (Claiming | Released).Has(c):
 		return Doubt(c.Id, lost+", but this one may have won it in steps that a restore or an abandonment lost")
 	default:
 		return nil

@@ -60,9 +60,9 @@ const (
 var transitions = [...]transition{
 	unknown: {otherwise: "the change is of an unknown kind"},
 
-	// One with a chosen key is Claiming until its grant.
+	// One with a chosen key is Claiming until its grant, unless it is released early.
 	open:      {from: Absent, to: Waiting},
-	grantKey:  {from: Claiming | InDoubt, otherwise: notGranted, guard: Step.guardGrant, effect: stopClaiming},
+	grantKey:  {from: Unsettled &^ Waiting, otherwise: notGranted, guard: Step.guardGrant, effect: stopClaiming},
 	passPrior: {from: Unsettled, guard: Step.guardPrior, effect: notePrior},
 
 	release:  {from: Unreleased | InDoubt, to: Released, otherwise: releasedAlready, guard: Step.guardRelease, effect: noteRelease},

@@ -3022,6 +3022,8 @@ type Result struct {
 	Contested *KeyHolder `protobuf:"bytes,200,opt,name=contested,proto3" json:"contested,omitempty"`
 	// For Claims, in their order.
 	Granted []bool `protobuf:"varint,202,rep,packed,name=granted,proto3" json:"granted,omitempty"`
+	// Each of those is surely the first grant of its claim.
+	FirstGrants bool `protobuf:"varint,720,opt,name=first_grants,json=firstGrants,proto3" json:"first_grants,omitempty"`
 	// For a step that begins an epoch: how long it must start no outside action.
 	QuietMs uint64 `protobuf:"varint,7,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	// For such a step: the subject is pinned to its writer.
@@ -3155,6 +3157,13 @@ func (x *Result) GetGranted() []bool {
 		return x.Granted
 	}
 	return nil
+}
+
+func (x *Result) GetFirstGrants() bool {
+	if x != nil {
+		return x.FirstGrants
+	}
+	return false
 }
 
 func (x *Result) GetQuietMs() uint64 {
@@ -3942,7 +3951,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"toForcings\x88\x01\x01\x12:\n" +
 	"\tto_moment\x18\xac\x01 \x01(\v2\x16.tessel.cluster.MomentB\x04\xf8\xf3(\aR\btoMomentB\r\n" +
 	"\vdestinationB\x0e\n" +
-	"\f_to_forcings\"\xd8\t\n" +
+	"\f_to_forcings\"\x82\n" +
+	"\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -3951,7 +3961,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\areceipt\x18\x05 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x127\n" +
 	"\tdelivered\x18\x06 \x01(\v2\x19.tessel.cluster.DeliveredR\tdelivered\x128\n" +
 	"\tcontested\x18\xc8\x01 \x01(\v2\x19.tessel.cluster.KeyHolderR\tcontested\x12\x1f\n" +
-	"\agranted\x18\xca\x01 \x03(\bB\x04\xf8\xf3(\x05R\agranted\x12\x19\n" +
+	"\agranted\x18\xca\x01 \x03(\bB\x04\xf8\xf3(\x05R\agranted\x12(\n" +
+	"\ffirst_grants\x18\xd0\x05 \x01(\bB\x04\xf8\xf3(\aR\vfirstGrants\x12\x19\n" +
 	"\bquiet_ms\x18\a \x01(\x04R\aquietMs\x12\x16\n" +
 	"\x06pinned\x18< \x01(\bR\x06pinned\x12!\n" +
 	"\fcancel_waits\x18= \x01(\bR\vcancelWaits\x12\x1f\n" +

@@ -1140,6 +1140,7 @@ func (m *Result) CloneVT() *Result {
 	r.Holder = m.Holder
 	r.Delivered = m.Delivered.CloneVT()
 	r.Contested = m.Contested.CloneVT()
+	r.FirstGrants = m.FirstGrants
 	r.QuietMs = m.QuietMs
 	r.Pinned = m.Pinned
 	r.CancelWaits = m.CancelWaits
@@ -4507,6 +4508,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.FirstGrants {
+		i--
+		if m.FirstGrants {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.UnrecordedRulings) > 0 {
 		for iNdEx := len(m.UnrecordedRulings) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.UnrecordedRulings[iNdEx]).(interface {
@@ -6735,6 +6748,9 @@ func (m *Result) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FirstGrants {
+		n += 3
 	}
 	if m.Discarded != nil {
 		if size, ok := interface{}(m.Discarded).(interface {
@@ -14475,6 +14491,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 720:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstGrants", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FirstGrants = bool(v != 0)
 		case 730:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Discarded", wireType)
@@ -23207,6 +23243,26 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 720:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstGrants", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FirstGrants = bool(v != 0)
 		case 730:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Discarded", wireType)

@@ -14,7 +14,9 @@ type attempt struct {
 	next, older, newer *attempt
 	// setback is what its last call said, if that was not carried out.
 	setback
-	saved bool
+	// granted is for an early release, and grant is what let that start, until a step is given it to record.
+	saved, granted bool
+	grant          *Grant
 	// wakes is as in a request, for its outcome.
 	wakes  uint32
 	report *calls.Report

@@ -25,6 +25,8 @@ type Effects struct {
 	Lookups []*Lookup
 	// Notices are for the callers that await settlements.
 	Notices []Notice
+	// Grants have their answers.
+	Grants  []*Grant
 	Replies reply.Buffer
 	// Calls have their releases saved, and are to be started.
 	Calls []*calls.Call

@@ -98,6 +98,11 @@ type (
 		Call   *calls.Call
 		Denied *pb.Result
 	}
+	// KeyOverdue brings an early release whose grant no step has recorded in time.
+	KeyOverdue struct {
+		isEvent
+		Call *calls.Call
+	}
 	// Checked brings a check that has ended.
 	Checked struct {
 		isEvent
@@ -201,6 +206,8 @@ func (a *Subject) handle(e Event) {
 		a.tasksDue = true
 	case Forgone:
 		a.leaseDenied(e.Call.Ticket.(*attempt), e.Denied)
+	case KeyOverdue:
+		a.keyOverdue(e.Call.Ticket.(*attempt))
 	case Checked:
 		a.checked(e.Check)
 	case ProbeSaved:

@@ -26,6 +26,8 @@ type InFlight struct {
 	outcomes, releases attemptList
 	changes            []*tesselv1.CommitmentChange
 	finding            *finding
+	// grant is one that it records.
+	grant *Grant
 	// round is its proposal's, and leaseMS as in pb.Step, if it releases anything.
 	round   *calls.Round
 	leaseMS uint32
@@ -86,14 +88,12 @@ func (a *Subject) inFlightFull() bool {
 	return a.inFlight.Len() >= maxInFlight || a.inFlight.bytes >= maxInFlightBytes
 }
 
-// inFlightFor returns an empty step. A request, a grant or an attempt has one step under way at most, so that is part of its record.
+// inFlightFor returns an empty step. A request or an attempt has one step under way at most, so that is part of its record.
 func inFlightFor(cause any) (f *InFlight) {
 	switch cause := cause.(type) {
 	case *Request:
 		f = &cause.step
 	case *attempt:
-		f = &cause.step
-	case *Grant:
 		f = &cause.step
 	default:
 		return new(InFlight)

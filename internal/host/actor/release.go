@@ -17,6 +17,9 @@ import (
 // MayRelease implements decide.Host. A release takes its slot first, so that
 // nothing queues up released, where a crash would put it in doubt.
 func (a *Subject) MayRelease(c *tesselv1.Commitment) bool {
+	if c.AwaitingKey && !a.releasesEarly(c) {
+		return false
+	}
 	action := a.Kind.Actions[c.Promise.Action]
 	mayHaveRun := commitment.MayHaveRun(c)
 	if !a.shard.Policy.MayStart(c) {
@@ -73,7 +76,12 @@ func (a *Subject) noteChanges(f *InFlight) {
 			a.withdrawFrom(change.Id)
 		case *tesselv1.CommitmentChange_Overdue:
 			a.tasksDue = a.tasksDue || a.quiet()
+		case *tesselv1.CommitmentChange_KeyGranted:
+			if f.grant == nil {
+				a.noteVerdict(change)
+			}
 		case *tesselv1.CommitmentChange_HandBack, *tesselv1.CommitmentChange_FreshKey:
+			a.noteVerdict(change)
 			if a.retries[change.Id].inDoubt {
 				a.setRetry(change.Id, retry{at: a.uptime()}) // Its wait for a probe counts from now.
 			}
@@ -109,14 +117,17 @@ func (a *Subject) releasesSaved(f *InFlight, result *pb.Result) {
 	} else {
 		a.giveUpChanged(f.changes)
 	}
-	a.reportGrant(f, true)
+	a.answerGrant(&f.grant, true)
 	for at := f.releases.pop(); at != nil; at = f.releases.pop() {
 		a.scratch.Counts.Releases++
 		at.saved = true
 		at.Saved(f.round, f.leaseMS, result.CancelWaits)
-		if at.Claimed() {
+		switch {
+		case at.Claimed():
 			a.record(at, kind.Result{Ending: kind.NotSent})
-		} else {
+		case at.awaitsKey():
+			at.AwaitKey()
+		default:
 			a.ready.push(at)
 		}
 	}
@@ -127,7 +138,7 @@ func (a *Subject) releasesSaved(f *InFlight, result *pb.Result) {
 
 // undo takes back what a step that is not saved would have released and ended.
 func (a *Subject) undo(f *InFlight) {
-	a.reportGrant(f, false)
+	a.answerGrant(&f.grant, false)
 	a.giveUpChanged(f.changes)
 	for at := range f.releases.drain() {
 		a.drop(at)
@@ -144,6 +155,8 @@ func (a *Subject) launch() {
 		switch {
 		case !at.saved:
 			a.violated("the call of %s would start before its release is saved", at.Commitment.Id)
+		case at.awaitsKey():
+			a.violated("the call of %s would start before its key is granted", at.Commitment.Id)
 		case a.quiet() && !at.Commitment.Promise.StartsOffline:
 			a.withdraw(at) // Only the result of the epoch's first step told of the quiet time.
 		default:
@@ -220,6 +233,7 @@ func (a *Subject) record(at *attempt, result kind.Result) {
 
 func (a *Subject) drop(at *attempt) {
 	at.Unwant()
+	at.StopAwaitingKey()
 	a.attempts.remove(at)
 	a.scratch.Counts.Attempts--
 	a.free(&at.Permit)
@@ -257,6 +271,7 @@ func (a *Subject) stepOutcome() bool {
 	f := a.draftStep(at)
 	f.outcomes.push(at)
 	a.spareHandler(at)
+	a.draftGrant(f, &at.grant)
 	a.draft.Report(a.view.Commitment(at.Commitment.Id), &at.report.Report)
 	if at.Permit.Kept() {
 		a.draft.ReleaseWaiting(at.Commitment.Promise)
@@ -266,7 +281,10 @@ func (a *Subject) stepOutcome() bool {
 }
 
 // postOutcome sends an attempt's report to the inbox.
-func (a *Subject) postOutcome(at *attempt) { a.emit(PostReport{a.ID, &at.report.Report}) }
+func (a *Subject) postOutcome(at *attempt) {
+	a.answerGrant(&at.grant, false)
+	a.emit(PostReport{a.ID, &at.report.Report})
+}
 
 // post sends a report that ends no attempt.
 func (a *Subject) post(report *tesselv1.Report) {

@@ -26,6 +26,8 @@ type Host struct {
 	Settling      Settling
 	// ChecksInvariants has each turn end with a walk through its subject's lists. It is for tests.
 	ChecksInvariants bool
+	// keysFlow says, by a key's shard, that the last word on such a key was a first grant. Shards may share a place.
+	keysFlow [256]atomic.Bool
 	// failedTimers is the set of alarms that a tractor leaves to the inbox.
 	failedTimers sync.Map
 }
@@ -43,6 +45,8 @@ type Shard struct {
 	EndingActions atomic.Bool
 	// EndingHalts follows once the calls that the stop waits for have ended.
 	EndingHalts atomic.Bool
+	// grantedRun is the last run that was offered a first grant.
+	grantedRun atomic.Uint64
 }
 
 // States is what a turn needs of a load.Shard.

@@ -33,6 +33,7 @@ type Shard struct {
 	// Actions counts the calls under way, and Releases the saved releases whose outcomes the shard does not yet have.
 	Actions, Releases atomic.Int64
 	leases            leaseGauge
+	keyWaits          keyWaits
 }
 
 // Owner is the way back to a call's subject. Its methods do not block.
@@ -41,6 +42,8 @@ type Owner interface {
 	Called(*Call)
 	// Forgone takes one that got no lease, or no room. denied may be nil.
 	Forgone(_ *Call, denied *pb.Result)
+	// KeyOverdue takes one that has been in AwaitKey for too long.
+	KeyOverdue(*Call)
 	// Checked takes a check that has ended.
 	Checked(*Check)
 }
@@ -75,7 +78,8 @@ type Call struct {
 	// releaseTook is how long its release took to save.
 	releaseTook time.Duration
 	// kept is nil unless the host keeps releases.
-	kept *kept
+	kept    *kept
+	keyWait keyWait
 }
 
 // kept is a tractor's part of a call.

@@ -134,7 +134,7 @@ func (d *Draft) echo(e shard.Echo) {
 
 // release releases c if it can start at once. c may be nil.
 func (d *Draft) release(c *tesselv1.Commitment) {
-	change := commitment.Start(c, func(c *tesselv1.Commitment) bool {
+	change := commitment.StartIn(&d.step.Entry, c, func(c *tesselv1.Commitment) bool {
 		// A notice about this very run would put the new release in doubt with the old ones.
 		return !d.host.RunEnding(d.view.run) && d.host.MayRelease(c)
 	})

@@ -21,7 +21,7 @@ type Host interface {
 	// NewID returns the id for a run's new commitment. A handler that was given up may still call it.
 	NewID(run uint64) string
 	// MayRelease reports whether a waiting commitment's action can start at
-	// once. If it can, the step releases it.
+	// once, or as soon as its key is granted. If it can, the step releases it.
 	MayRelease(c *tesselv1.Commitment) bool
 	// ReportWithin is 0 for a commitment that it has let be released, unless its action is long.
 	ReportWithin(c *tesselv1.Commitment) time.Duration

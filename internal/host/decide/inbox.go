@@ -55,6 +55,7 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 		d.step.Entry.EndsEcho = item.EndEcho
 		d.view.endEcho(item.EndEcho)
 	case *tesselv1.InboxItem_Verdict:
+		d.take(commitment.BeforeVerdict(d.view.owed.get(item.Verdict.Commitment), item.Verdict))
 		d.take(commitment.OnVerdict(d.view.owed.get(item.Verdict.Commitment), item.Verdict, d.host))
 	case *tesselv1.InboxItem_RunEnded:
 		d.runEnded(item.RunEnded)

@@ -47,13 +47,13 @@ func (c *courier) addClaims(claims []shard.LoneClaim) {
 }
 
 // answered leaves a claim that was not granted to a trip of its own, which can ask the key's holder and bring a denial.
-func (t claimTrip) answered(granted bool) {
+func (t claimTrip) answered(granted, first bool) {
 	q, bytes := t.queue, t.bytes()
 	switch {
 	case !granted || t.held():
 		t.end(q, trip{bytes: bytes})
-	case !t.offerGrant(q, bytes, q.claim.Commitment, q.claim.Granted):
-		t.record(q, bytes, q.claim.Granted())
+	default:
+		t.passGrant(q, bytes, q.claim.Commitment, first, q.claim.Granted)
 	}
 }
 
@@ -100,7 +100,7 @@ func (to *claimsTo) onAnswer(id uint32, trips []claimTrip) func(*pb.Result) {
 		to.sendNext(id, 1)
 		granted := result.GetGranted()
 		for i, t := range trips {
-			t.answered(i < len(granted) && granted[i])
+			t.answered(i < len(granted) && granted[i], result.GetFirstGrants())
 		}
 	}
 }

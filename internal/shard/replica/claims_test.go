@@ -29,9 +29,9 @@ func newClaimant(format uint32) *claimant {
 		Submit: func(_ uint32, command *pb.Command, done func(*pb.Result)) {
 			c.batches, c.answers = append(c.batches, command.GetClaims().Keys), append(c.answers, done)
 		},
-		Grant: func(_, commitment string, done func(bool)) bool {
+		Grant: func(_, commitment string, _ bool, done func(bool, bool)) bool {
 			c.offered = append(c.offered, commitment)
-			done(true)
+			done(true, false)
 			return true
 		},
 	}}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/fifo"
@@ -246,7 +247,9 @@ func (c *courier) deliver(q *outgoing, parcels *pb.Parcels, bytes int) {
 			c.end(q, trip{bytes: bytes, why: refusal.New(refusal.InboxFull, "%s", delivery.Refusal.GetReason()), refused: true})
 		case c.held():
 			c.end(q, trip{bytes: bytes}) // They are delivered again, as repeats, when the hold ends.
-		case !grantsAlone(parcels, delivery.Delivered) || !c.offerGrant(q, bytes, parcels.Parcels[0].GetClaim(), delivery.GetDelivered):
+		case grantsAlone(parcels, delivery.Delivered):
+			c.passGrant(q, bytes, parcels.Parcels[0].GetClaim(), delivery.Delivered.Verdicts[0].Unstarted, delivery.GetDelivered)
+		default:
 			c.record(q, bytes, delivery.Delivered)
 		}
 	})
@@ -289,19 +292,31 @@ func grantsAlone(front *pb.Parcels, d *pb.Delivered) bool {
 	return len(front.Parcels) == 1 && len(d.Verdicts) == 1 && d.Verdicts[0].Granted
 }
 
-// offerGrant gives a lone claim's grant to this server's host, whose step then also takes the claim off its queue.
-func (c *courier) offerGrant(q *outgoing, bytes int, commitment string, otherwise func() *pb.Delivered) bool {
-	return c.Grant != nil && c.Grant(q.From, commitment, func(recorded bool) {
+// passGrant offers a lone claim's grant to this server's host, whose step then also takes the claim off its queue.
+// Otherwise it goes through the inbox, where a first grant that started no call proves that none will.
+func (c *courier) passGrant(q *outgoing, bytes int, id string, first bool, delivered func() *pb.Delivered) {
+	done := func(recorded, used bool) {
 		if recorded {
 			c.end(q, trip{bytes: bytes, moved: true})
-		} else {
-			c.record(q, bytes, otherwise())
+			return
 		}
-	})
+		d := delivered().CloneVT()
+		d.Verdicts[0].Unstarted = first && !used
+		c.record(q, bytes, d)
+	}
+	if c.Grant == nil || !c.Grant(q.From, id, first, done) {
+		done(false, false)
+	}
 }
 
 // record has the sender's shard take delivered parcels off their queue.
 func (c *courier) record(q *outgoing, bytes int, d *pb.Delivered) {
+	if c.tenure.format.Load() < commitment.ReleasesEarly { // The key's shard may have heard first that the upgrade is finished.
+		d = d.CloneVT()
+		for _, verdict := range d.Verdicts {
+			verdict.Unstarted = false
+		}
+	}
 	unrecorded := trip{bytes: bytes, why: errUnrecorded}
 	submitted := c.submit(pb.Encode(&pb.Command{Command: &pb.Command_Delivered{Delivered: d}}), func(result *pb.Result) {
 		if result == nil || result.Verdict != pb.Verdict_ACCEPTED {

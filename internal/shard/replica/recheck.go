@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -81,7 +82,7 @@ func (c *courier) recheckPage(ctx context.Context, from *pb.KeyRecheck, passOver
 	work, ctx := errgroup.WithContext(ctx)
 	work.Go(func() error { return c.rechecks.WaitN(ctx, 1+len(page.GetCommitments())/listedPerClaim) })
 	for _, user := range page.GetCommitments() {
-		if user.Promise.GetKey() != "" {
+		if user.Promise.GetKey() != "" && !commitment.ReleasedEarly(user) { // No version before this one granted that its key.
 			work.Go(func() error { return c.claimAgain(ctx, user) })
 		}
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -10,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -83,6 +85,9 @@ func (c *courier) sweepPage(ctx context.Context, id uint32, page *tesselv1.ListC
 	for _, listed := range answer.GetCommitments().GetCommitments() {
 		if key := listed.Promise.GetKey(); key != "" && subject.Shard(key, len(c.claims)) == c.shard {
 			work.Go(func() error {
+				if commitment.ReleasedEarly(listed) {
+					return c.reclaimKey(ctx, key, true)
+				}
 				contested, err := c.reclaim(ctx, listed)
 				if contested { // The sweep may have yet to come to the unclaim of an earlier holder.
 					return c.reclaimKey(ctx, key, true)
@@ -100,17 +105,28 @@ func (c *courier) reclaimKey(ctx context.Context, key string, passOverLost bool)
 	if err != nil {
 		return err
 	}
-	for _, freed := range []bool{true, false} {
-		for _, user := range users {
-			if commitment.HasFreedKey(user) != freed {
-				continue
-			}
-			if _, err := c.reclaim(ctx, user); err != nil {
-				return err
-			}
+	// One that was released early may have had the key, unless another surely has.
+	slices.SortStableFunc(users, func(a, b *tesselv1.Commitment) int { return reclaimRank(a) - reclaimRank(b) })
+	for _, user := range users {
+		if commitment.ReleasedEarly(user) && commitment.Released.Has(user) { // Its host knows, and records that within seconds.
+			return refusal.New(refusal.Unavailable, "commitment %s of %s has yet to record whether it was granted the key", user.Id, user.Subject)
+		}
+		if _, err := c.reclaim(ctx, user); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func reclaimRank(user *tesselv1.Commitment) int {
+	switch {
+	case commitment.HasFreedKey(user):
+		return 0
+	case commitment.ReleasedEarly(user):
+		return 2
+	default:
+		return 1
+	}
 }
 
 // usersOf lists the site's commitments under a chosen key.
@@ -152,12 +168,12 @@ func (c *courier) reclaim(ctx context.Context, user *tesselv1.Commitment) (conte
 	return result.GetContested() != nil, err
 }
 
-// lastWordOf returns nil for a commitment whose claim is still on its way, was denied, or was never made.
+// lastWordOf returns nil for a commitment whose claim is still on its way, was denied, or was never made. An early release counts as a grant.
 func (c *courier) lastWordOf(ctx context.Context, user *tesselv1.Commitment) (*pb.Parcel, error) {
 	if commitment.OfRejectedStep(user) {
 		return nil, nil
 	}
-	awaits := func() bool { return user.AwaitingKey && !user.State.Settled() }
+	awaits := func() bool { return user.AwaitingKey && !user.State.Settled() && user.Release == nil }
 	var granted, reported bool
 	if long := max(user.ReportWithinMs, user.Promise.ReportWithinMs) > 0; awaits() || long && commitment.HasFreedKey(user) {
 		err := c.visitInbox(ctx, user.Subject, func(item *tesselv1.InboxItem) {

@@ -62,7 +62,7 @@ type Config struct {
 	// Follow takes the commands that a replica has applied, while others may hold its subjects. It must not block, and may be nil.
 	Follow func(shard uint32, commands [][]byte, results []*pb.Result, hashes []chain.Hash)
 	// Grant offers a key's grant to this server's host; see host.Host.Grant. It may be nil.
-	Grant func(subject, commitment string, done func(recorded bool)) bool
+	Grant func(subject, commitment string, first bool, done func(recorded, used bool)) bool
 	// Digested takes the replica's digest of a slice, with the lap of the comparison.
 	Digested func(digest *pb.Digest, slice *pb.Slice, lap uint64)
 	// Outvoted says that the other two have found this replica of a shard to differ. It must be quick.

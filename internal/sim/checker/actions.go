@@ -111,7 +111,7 @@ func (s *subject) checkOutcome(m *commitment) {
 func (m *commitment) lostItsKey() bool {
 	switch m.basis {
 	case tesselv1.Basis_UNSTARTED:
-		return m.chosenKey && m.releaseEpoch == 0
+		return m.chosenKey && (m.releaseEpoch == 0 || m.early)
 	case tesselv1.Basis_REPORT:
 		return m.chosenKey && m.action != nil
 	default:

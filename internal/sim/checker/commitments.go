@@ -27,6 +27,8 @@ type commitment struct {
 	// oldKeys has each key that it gave up for a fresh one, with the epoch of its last release under that key.
 	oldKeys                                 map[string]uint64
 	chosenKey, cancelAsked, listed, doubted bool
+	// early says that its only release is in its opening entry, and that no entry has recorded a grant of its key.
+	early bool
 	// action is one that ran, if any did, and runs counts those.
 	action *record.Action
 	runs   int
@@ -94,6 +96,10 @@ func (m *commitment) fold(change *tesselv1.CommitmentChange, e *tesselv1.Entry, 
 			return "is released after it was asked to be cancelled"
 		}
 		m.released, m.releaseEpoch, m.releasedTo, m.releasedAt = e.Position, e.Epoch, host, record.TimeOf(e.Time.AsTime())
+		m.early = e.Position == m.opened
+	case *tesselv1.CommitmentChange_KeyGranted:
+		m.early = false
+		return ""
 	case *tesselv1.CommitmentChange_CancelRequested:
 		m.cancelAsked = true
 	case *tesselv1.CommitmentChange_FreshKey:

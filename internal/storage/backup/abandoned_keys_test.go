@@ -77,3 +77,24 @@ func TestAUsedKeyIsRefusedBeforeTheSweepComesToItsCommitment(t *testing.T) {
 		y.awaitState("repeat", cancelled)
 	})
 }
+
+func TestAKeyStaysWithACallWhoseGrantNoEntryRecords(t *testing.T) {
+	inYardOfFour(t, func(y, _ *yard) {
+		holder, used := besideVoice(named("holder"), false), besideVoice("used", true)
+		y.crane.endless = "early"
+		y.abandonVoice(func() {
+			y.send(holder, order{Job: "first", Key: besideVoice("first", true)})
+			y.awaitState("first", fulfilled)
+			y.send(holder, order{Job: "early", Key: used})
+			y.awaitStart("early")
+			require.True(y.T, y.commitments()["early"][0].AwaitingKey)
+		})
+		for i := range 4 {
+			y.send(named(fmt.Sprint("rival", i)), order{Job: "repeat", Key: used})
+		}
+		y.CloseLoss()
+		y.awaitState("early", fulfilled)
+		y.awaitState("repeat", cancelled)
+		require.Equal(y.T, map[string]int{"first": 1, "early": 1}, y.crane.started())
+	})
+}

@@ -152,9 +152,11 @@ func defineClerk() *clerk {
 type crane struct {
 	mu sync.Mutex
 	// While it is away, nothing reaches it.
-	away   bool
-	starts map[string]int
-	calls  []tessel.Call[order]
+	away bool
+	// A call for this job starts, and gets no answer.
+	endless string
+	starts  map[string]int
+	calls   []tessel.Call[order]
 	// done is false for a key that a check has closed.
 	done map[string]bool
 }
@@ -172,7 +174,7 @@ func (c *crane) started() (starts map[string]int) {
 	return starts
 }
 
-func (c *crane) do(_ context.Context, call tessel.Call[order]) (_ []byte, err error) {
+func (c *crane) do(ctx context.Context, call tessel.Call[order]) (_ []byte, err error) {
 	if asks := call.Payload.Asks; len(asks) > 0 {
 		return asks[slices.IndexFunc(asks, time.Now().Before)].MarshalText()
 	}
@@ -184,6 +186,10 @@ func (c *crane) do(_ context.Context, call tessel.Call[order]) (_ []byte, err er
 		c.starts[call.Payload.Job]++
 		c.calls, c.done[call.IdempotencyKey] = append(c.calls, call), true
 	})
+	if c.endless != "" && call.Payload.Job == c.endless {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	return nil, err
 }
 

@@ -36,7 +36,7 @@ const terms = ({ after, earliest_start: earliest, latest_start: latest, starts_o
 function standing(c) {
   const deadline = c.promise?.deadline;
   const late = !c.settlement && (c.overdue ? badge('overdue', 'warn') : deadline && overdueAfter(deadline));
-  const waits = c.wait?.reason ?? (c.awaiting_key ? 'waits for its key' : c.acceptance ? 'accepted by the outside system' : c.release ? 'released to its host' : 'not yet released');
+  const waits = c.wait?.reason ?? (c.awaiting_key && !c.release ? 'waits for its key' : c.acceptance ? 'accepted by the outside system' : c.release ? 'released to its host' : 'not yet released');
   return [
     stateBadge(c.state), c.provisional && badge('provisional', 'warn'), late, !c.settlement && c.cancel_requested && badge(unmet[c.unmet] ?? 'cancel requested'),
     el('div', c.settlement ? settlement(c.settlement) : soft(said(c.state === 'IN_DOUBT' ? c.doubt : waits))),
