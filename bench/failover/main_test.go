@@ -31,7 +31,7 @@ func TestAFaultIsChargedWithTheWaitsAroundIt(t *testing.T) {
 	var out bytes.Buffer
 	report(&out, faults, []*caller{c}, new(timeline), 0)
 	require.Contains(t, out.String(), "victim=s1,s2 led=7 action_ms=0 client_ms=90 ")
-	require.Contains(t, out.String(), "client faults=2 median_ms=8000 worst_ms=8000\n")
+	require.Contains(t, out.String(), "client faults=2 median_ms=8000 p90_ms=8000 worst_ms=8000\n")
 }
 
 func TestALoadIsCalmOnceItsLastSlowRequestIsAnswered(t *testing.T) {

@@ -108,6 +108,7 @@ func reportCalm(out io.Writer, returns []time.Time, up time.Duration, waits *tim
 
 func summarize(out io.Writer, name string, waits []time.Duration) {
 	if slices.Sort(waits); len(waits) > 0 {
-		fmt.Fprintf(out, "%s faults=%d median_ms=%d worst_ms=%d\n", name, len(waits), waits[len(waits)/2].Milliseconds(), slices.Max(waits).Milliseconds())
+		fmt.Fprintf(out, "%s faults=%d median_ms=%d p90_ms=%d worst_ms=%d\n", name, len(waits),
+			waits[len(waits)/2].Milliseconds(), waits[(len(waits)*9-1)/10].Milliseconds(), slices.Max(waits).Milliseconds())
 	}
 }
