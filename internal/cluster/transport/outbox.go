@@ -120,14 +120,14 @@ func (o *outbox) add(f frame) {
 	}
 }
 
-// writeNow writes a small data frame from the caller's goroutine, or reports false if it must be queued.
-func (o *outbox) writeNow(ch Channel, body []byte) bool {
+// writeNow writes a small frame from the caller's goroutine, or reports false if it must be queued.
+func (o *outbox) writeNow(f frame) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.idle == nil || len(o.frames) > 0 || o.hasUrgent.Load() || len(body) > smallFrame {
+	if o.idle == nil || len(o.frames) > 0 || o.hasUrgent.Load() || len(f.body) > smallFrame {
 		return false
 	}
-	o.scratch = append(dataFrame(ch, body).appendHeader(o.scratch[:0]), body...)
+	o.scratch = append(f.appendHeader(o.scratch[:0]), f.body...)
 	written := env.WriteNow(o.idle, o.scratch)
 	if written == 0 {
 		return false
@@ -143,8 +143,11 @@ func (o *outbox) setStatus(status []byte) {
 	o.setUrgent(&o.status, frame{kind: kindStatus, body: status})
 }
 
-func (o *outbox) heartbeat(beat kind, bits Channel, stamp []byte) {
-	o.setUrgent(&o.beat, frame{kind: beat, channel: bits, body: stamp})
+// heartbeat writes at once if it can, since on busy cores drain may wait for its turn for longer than the peer's patience.
+func (o *outbox) heartbeat(beat frame) {
+	if !o.writeNow(beat) {
+		o.setUrgent(&o.beat, beat)
+	}
 }
 
 func (o *outbox) setUrgent(slot **frame, f frame) {

@@ -40,11 +40,11 @@ func TestFramesWrittenAtOnceKeepTheirPlace(t *testing.T) {
 			case ahead <- struct{}{}:
 			case <-ctx.Done():
 			}
-			if i%7 == 0 || !out.writeNow(1, body(i)) {
+			if i%7 == 0 || !out.writeNow(dataFrame(1, body(i))) {
 				out.push(copiedFrame(1, body(i)))
 			}
 			if i%11 == 0 {
-				out.heartbeat(kindHearing, 0, nil)
+				out.heartbeat(frame{kind: kindHearing})
 			}
 		}
 	})

@@ -82,6 +82,7 @@ type Mesh struct {
 	news       syncx.Bell // wakes the goroutine that calls the watchers
 	warnings   warnings
 	wentBack   atomic.Bool
+	dueBeats   []dueBeat // only for the goroutine that detects
 
 	mu           sync.RWMutex
 	peers        map[string]*peer
@@ -192,7 +193,7 @@ func (m *Mesh) SendNow(to string, ch Channel, frame []byte) bool {
 	if l != nil {
 		l.sentNow.Add(1)
 	}
-	return l != nil && l.out.writeNow(ch, frame) || m.send(l, copiedFrame(ch, frame), false)
+	return l != nil && l.out.writeNow(dataFrame(ch, frame)) || m.send(l, copiedFrame(ch, frame), false)
 }
 
 // SetStatus sets what peers see in Peer.Status. It overtakes queued frames.

@@ -52,6 +52,14 @@ func Readable(conn net.Conn) bool {
 	return peeks && peeker.Readable()
 }
 
+// Unread is Readable for the socket under any wrappers that have a NetConn method. It tells a reader that is late from a peer that is silent.
+func Unread(conn net.Conn) bool {
+	if wrapper, wraps := conn.(interface{ NetConn() net.Conn }); wraps {
+		return Unread(wrapper.NetConn())
+	}
+	return Readable(conn)
+}
+
 // Undelivered reports whether the other end has yet to acknowledge something that was written, and gives
 // an error if it never will. It is false where that cannot be known. The caller must have no Write under way.
 func Undelivered(conn net.Conn) (bool, error) {
