@@ -41,7 +41,7 @@ active proctype World() {
 end:	do
 	:: d_step {
 		tick(barrier);
-		for (each : 1 .. RUNS) { tick(lease[each]); tick(quiet[each]); tick(extended[each]); asked[each] = 0 };
+		for (each : 1 .. RUNS) { tick(lease[each]); tick(quiet[each]); tick(granted[each]); asked[each] = 0 };
 		skip
 	}
 	:: d_step { onTheWire && !keyClosed -> onTheWire = 0; carriedOut = 1 }
@@ -55,9 +55,9 @@ end:	do
 		assert(attemptAt[r] <= position && (releasedAt == attemptAt[r] || BUG_RESEND_ORPHAN));	/* only after a saved release */ \
 		assert(!overtaken);	/* no successor has started while this run might */ \
 		attempt[r] = STARTING; lease[r] = 0 } \
-	:: d_step { !dead[r] && attempt[r] == READY && !lease[r] && held && holder == r -> lease[r] = 1 }	/* Confirm */ \
+	:: d_step { !dead[r] && attempt[r] == READY && !lease[r] && held && holder == r -> lease[r] = 1; grant(r, !BUG_CONFIRM_UNLOGGED) }	/* Confirm */ \
 	:: d_step { !dead[r] && attempt[r] == READY && !lease[r] && held && holder == r && LONGEST_LEASE > 1 -> \
-		lease[r] = LONGEST_LEASE; extended[r] = (BUG_LONG_LEASE_UNLOGGED -> 0 : LONGEST_LEASE) }	/* Confirm, for longer */ \
+		lease[r] = LONGEST_LEASE; grant(r, (BUG_LONG_LEASE_UNLOGGED -> 1 : LONGEST_LEASE)) }	/* Confirm, for longer */ \
 	:: d_step { !dead[r] && attempt[r] == STARTING -> attempt[r] = UNSTARTED }	/* connection refused */ \
 	:: d_step { !dead[r] && attempt[r] == STARTING -> \
 		sends++; \

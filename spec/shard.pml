@@ -25,7 +25,7 @@ hidden Entry blank;
 byte epoch, holder, beganAt, position, lastRun;
 bit ended[RUNS + 1];
 byte barrier;		/* for so many ticks an earlier run's lease may still hold */
-byte extended[RUNS + 1];	/* and for so many, a longer lease that a run asked for */
+byte granted[RUNS + 1];	/* and for so many, the last lease that the shard granted to a run */
 bit tractorOusted;
 bit tractorPinned;
 
@@ -46,13 +46,16 @@ bit overtaken;		/* an action has started under a later epoch than the release's 
 #define settled (state == FULFILLED || state == CANCELLED)
 #define held (holder != 0 && !ended[holder])
 
+/* grantLease */
+#define grant(r, ticks) granted[r] = (granted[r] > (ticks) -> granted[r] : (ticks))
+
 /* orphanReleases */
 inline orphan(r, stopped) {
 	if
 	:: releasedTo == r && !settled && !orphaned && report != UNSTARTED ->
 		orphaned = 1;
 		notice = !BUG_NO_NOTICE;
-		barrier = (stopped || BUG_NO_BARRIER || barrier > extended[r] -> barrier : (extended[r] -> extended[r] : 1))
+		barrier = (stopped || BUG_NO_BARRIER || barrier > granted[r] -> barrier : granted[r])
 	:: else
 	fi
 }
@@ -116,7 +119,7 @@ inline commit(e) {
 	:: else
 	fi;
 	if
-	:: e.change == RELEASE -> state = RELEASED; releasedTo = e.writer; releasedAt = position
+	:: e.change == RELEASE -> state = RELEASED; releasedTo = e.writer; releasedAt = position; grant(e.writer, !BUG_RELEASE_LEASE_UNLOGGED)
 	:: e.change == HAND_BACK -> state = WAITING; releasedTo = 0; releasedAt = 0; orphaned = 0; report = 0; overtaken = 0
 	:: e.change == DOUBT -> state = IN_DOUBT
 	:: e.change == FULFIL -> state = FULFILLED

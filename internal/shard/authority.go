@@ -193,6 +193,9 @@ func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
 		}
 		m.runs.extendLease(c.Run, c.LeaseMs)
 	}
+	if c.Subject != "" {
+		m.runs.grantLease(c.Run)
+	}
 	m.runs.renew(c.Run)
 	return nil
 }

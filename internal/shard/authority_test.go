@@ -173,8 +173,8 @@ func TestASuccessorWaitsOnlyWhileAnActionMayStart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			r.ok(r.begin(job, runA, c.owes...))
 			r.clock = 5000
+			r.ok(r.begin(job, runA, c.owes...))
 			r.ok(c.end)
 			r.clock += 10
 			begin := r.begin(job, runB)
@@ -185,6 +185,28 @@ func TestASuccessorWaitsOnlyWhileAnActionMayStart(t *testing.T) {
 			r.ok(st.Fence(runA, true))
 			require.Zero(t, r.image(job).QuietMs)
 		})
+	}
+}
+
+func TestABarrierCountsFromTheLastLeaseThatWasGranted(t *testing.T) {
+	const grain, silence = 10, 300
+	for name, grant := range map[string]func(*rig) *pb.Command{
+		"a step":                 func(r *rig) *pb.Command { return r.change(job, plain("d"), st.Release("d")) },
+		"another subject's step": func(r *rig) *pb.Command { return r.begin(job+"-2", runA) },
+		"a confirmation": func(*rig) *pb.Command {
+			return &pb.Command{Command: &pb.Command_Confirm{Confirm: &pb.Confirm{Run: runA, Subject: job}}}
+		},
+	} {
+		for _, end := range []*pb.Command{st.Fence(runA, false), takeover(1, "")} {
+			r := newRig(t)
+			r.ok(r.begin(job, runA, plain("c"), st.Release("c")))
+			r.clock = 5000
+			r.ok(grant(r))
+			r.clock += grain
+			r.clock += silence
+			r.ok(end)
+			require.EqualValues(t, barrierMS-silence, r.image(job).QuietMs, name)
+		}
 	}
 }
 

@@ -130,6 +130,8 @@ const (
 	subjectsHaveLabels rule = HasLabels
 	// The unsettled commitments are indexed by destination.
 	destinationsAreIndexed rule = 7
+	// grantsAreLogged makes a barrier count from a server's or a worker's last lease, and not from the fence.
+	grantsAreLogged rule = 7
 	// A refused message shows on its sender.
 	refusalsAreShown rule = ShowsRefusals
 	// A kind may drop the messages to its retired subjects.

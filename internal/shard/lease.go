@@ -13,6 +13,18 @@ func checkLease(ms uint32) *tesselv1.Refusal {
 	return nil
 }
 
+// grantGrainMs is how coarsely a run's last lease is logged. A finer grain would shorten a barrier, and write more rows.
+const grantGrainMs = 10
+
+// grantLease logs that a run has a lease, so that a successor waits only for what is left of it.
+// A repeat of a step grants none, since a step's lease counts from before it was first sent.
+func (rs *runStore) grantLease(id uint64) {
+	if run := rs.live[id]; run != nil && run.GrantedBeforeMs <= rs.clock && !run.Host.IsTractor() && rs.follows(grantsAreLogged) {
+		run.GrantedBeforeMs = rs.clock + grantGrainMs
+		rs.write(liveRunTable.key().number(id), run)
+	}
+}
+
 // extendLease logs a lease that is longer than its host's own, so that a successor waits for its end.
 func (rs *runStore) extendLease(id uint64, ms uint32) {
 	if ms == 0 {

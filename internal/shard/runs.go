@@ -84,7 +84,9 @@ func (m *Machine) fence(f *pb.Fence) *tesselv1.Refusal {
 	case f.Yield:
 		return m.runs.yield(f)
 	case !run.GetEnded():
-		m.runs.endRun(f.Run, &pb.RunRow{Host: run.GetHost(), Ended: true, Stopped: f.Stopped, KeepsPins: f.KeepsPins}, f.Reason)
+		// A restore or an abandonment passes on no time of the last grant, since later ones may be lost.
+		ended := &pb.RunRow{Host: run.GetHost(), Ended: true, Stopped: f.Stopped, KeepsPins: f.KeepsPins, GrantedBeforeMs: run.GetGrantedBeforeMs()}
+		m.runs.endRun(f.Run, ended, f.Reason)
 	case f.Stopped && !run.Stopped:
 		run = run.CloneVT()
 		run.Stopped = true

@@ -96,6 +96,7 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 		return denied
 	}
 	m.commit(d, link)
+	m.runs.grantLease(entry.Run)
 	m.runs.extendLease(entry.Run, step.LeaseMs)
 	result := m.accept(h, entry)
 	m.retireIfDecided(d)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -29,7 +30,7 @@ func (v *view) leaseStart(run *pb.RunRow) uint64 {
 	if run.Host.IsTractor() {
 		return run.RenewedMs
 	}
-	return v.clock
+	return min(cmp.Or(run.GrantedBeforeMs, v.clock), v.clock)
 }
 
 func (v *view) standing(h *head, q *pb.GetStanding) *pb.Answer {

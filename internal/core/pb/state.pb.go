@@ -731,6 +731,8 @@ type RunRow struct {
 	RenewedMs uint64 `protobuf:"varint,5,opt,name=renewed_ms,json=renewedMs,proto3" json:"renewed_ms,omitempty"`
 	// When, by the shard's clock, the last of the longer leases that it asked for has surely lapsed.
 	ExtendedUntilMs uint64 `protobuf:"varint,10,opt,name=extended_until_ms,json=extendedUntilMs,proto3" json:"extended_until_ms,omitempty"`
+	// For other hosts, from format 7: no step or Confirm of it was accepted from this time on, by the shard's clock. 0 is unknown.
+	GrantedBeforeMs uint64 `protobuf:"varint,11,opt,name=granted_before_ms,json=grantedBeforeMs,proto3" json:"granted_before_ms,omitempty"`
 	// As in Fence.
 	Yielded       bool `protobuf:"varint,110,opt,name=yielded,proto3" json:"yielded,omitempty"`
 	KeepsPins     bool `protobuf:"varint,111,opt,name=keeps_pins,json=keepsPins,proto3" json:"keeps_pins,omitempty"`
@@ -806,6 +808,13 @@ func (x *RunRow) GetRenewedMs() uint64 {
 func (x *RunRow) GetExtendedUntilMs() uint64 {
 	if x != nil {
 		return x.ExtendedUntilMs
+	}
+	return 0
+}
+
+func (x *RunRow) GetGrantedBeforeMs() uint64 {
+	if x != nil {
+		return x.GrantedBeforeMs
 	}
 	return 0
 }
@@ -1513,7 +1522,7 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\brestored\x18( \x01(\bR\brestored\x12\x14\n" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x12\x15\n" +
-	"\x05calls\x18\xca\x02 \x03(\fR\x05calls\"\xfd\x01\n" +
+	"\x05calls\x18\xca\x02 \x03(\fR\x05calls\"\xa9\x02\n" +
 	"\x06RunRow\x12#\n" +
 	"\x04host\x18\x01 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x18\n" +
@@ -1522,7 +1531,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
 	"renewed_ms\x18\x05 \x01(\x04R\trenewedMs\x12*\n" +
 	"\x11extended_until_ms\x18\n" +
-	" \x01(\x04R\x0fextendedUntilMs\x12\x18\n" +
+	" \x01(\x04R\x0fextendedUntilMs\x12*\n" +
+	"\x11granted_before_ms\x18\v \x01(\x04R\x0fgrantedBeforeMs\x12\x18\n" +
 	"\ayielded\x18n \x01(\bR\ayielded\x12\x1d\n" +
 	"\n" +
 	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xa8\x04\n" +

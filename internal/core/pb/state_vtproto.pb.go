@@ -206,6 +206,7 @@ func (m *RunRow) CloneVT() *RunRow {
 	r.Rebooted = m.Rebooted
 	r.RenewedMs = m.RenewedMs
 	r.ExtendedUntilMs = m.ExtendedUntilMs
+	r.GrantedBeforeMs = m.GrantedBeforeMs
 	r.Yielded = m.Yielded
 	r.KeepsPins = m.KeepsPins
 	if rhs := m.Host; rhs != nil {
@@ -1063,6 +1064,11 @@ func (m *RunRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.GrantedBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantedBeforeMs))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.ExtendedUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtendedUntilMs))
@@ -1973,6 +1979,9 @@ func (m *RunRow) SizeVT() (n int) {
 	}
 	if m.ExtendedUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExtendedUntilMs))
+	}
+	if m.GrantedBeforeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrantedBeforeMs))
 	}
 	if m.Yielded {
 		n += 3
@@ -3949,6 +3958,25 @@ func (m *RunRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExtendedUntilMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantedBeforeMs", wireType)
+			}
+			m.GrantedBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantedBeforeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7080,6 +7108,25 @@ func (m *RunRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExtendedUntilMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantedBeforeMs", wireType)
+			}
+			m.GrantedBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantedBeforeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
