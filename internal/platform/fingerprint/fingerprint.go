@@ -58,7 +58,8 @@ type reference struct {
 	// count is an array's length.
 	count     int
 	elem, key *shape
-	// typ and cursors are a map's.
+	// typ, walker and cursors are a map's. Unless it has a walker, it needs reflection.
+	walker  walker
 	typ     reflect.Type
 	cursors *sync.Pool
 }
@@ -104,6 +105,7 @@ func (b *builder) references(t reflect.Type, offset uintptr) (found []reference)
 		return []reference{r}
 	case reflect.Map:
 		r.typ, r.key, r.elem = t, b.shape(t.Key()), b.shape(t.Elem())
+		r.walker = walkerFor(t)
 		r.cursors = &sync.Pool{New: func() any { return &cursor{key: reflect.New(t.Key()).Elem(), elem: reflect.New(t.Elem()).Elem()} }}
 		return []reference{r}
 	case reflect.Interface, reflect.Func, reflect.Chan, reflect.UnsafePointer:
@@ -182,18 +184,26 @@ func (w *walk) entries(r *reference, at unsafe.Pointer) {
 	}
 	c := r.cursors.Get().(*cursor)
 	key, elem := unsafe.Pointer(c.key.UnsafeAddr()), unsafe.Pointer(c.elem.UnsafeAddr())
-	for c.iterator.Reset(reflect.NewAt(r.typ, at).Elem()); c.iterator.Next(); {
-		c.key.SetIterKey(&c.iterator)
-		c.elem.SetIterValue(&c.iterator)
-		w.Sum += mix(uint64(uintptr(address))^hash(key, r.key.size), hash(elem, r.elem.size))
-		w.Cost += 2 + int(r.elem.size/256)
-		w.follow(r.key, key)
-		w.follow(r.elem, elem)
+	if r.walker != nil {
+		*w = r.walker(*w, r, at, key, elem)
+	} else {
+		for c.iterator.Reset(reflect.NewAt(r.typ, at).Elem()); c.iterator.Next(); {
+			c.key.SetIterKey(&c.iterator)
+			c.elem.SetIterValue(&c.iterator)
+			w.entry(r, address, key, elem)
+		}
+		c.iterator.Reset(reflect.Value{})
 	}
-	c.iterator.Reset(reflect.Value{})
 	c.key.SetZero()
 	c.elem.SetZero()
 	r.cursors.Put(c)
+}
+
+func (w *walk) entry(r *reference, address, key, elem unsafe.Pointer) {
+	w.Sum += mix(uint64(uintptr(address))^hash(key, r.key.size), hash(elem, r.elem.size))
+	w.Cost += 2 + int(r.elem.size/256)
+	w.follow(r.key, key)
+	w.follow(r.elem, elem)
 }
 
 func hash(first unsafe.Pointer, bytes uintptr) uint64 {

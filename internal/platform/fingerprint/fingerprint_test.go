@@ -2,6 +2,7 @@ package fingerprint_test
 
 import (
 	"math/big"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -76,4 +77,40 @@ func TestTypesThatNeedNoPrintOrMayNotHaveOne(t *testing.T) {
 	require.False(t, safe)
 	_, safe = fingerprint.For[struct{ Shared *sync.Mutex }]()
 	require.False(t, safe)
+}
+
+// requireSeesEachEntry fills a map far enough to split its table, and writes to each entry in turn.
+func requireSeesEachEntry[K comparable, V any](t *testing.T, key func(int) K, write func(*V)) {
+	printer, _ := fingerprint.For[map[K]V]()
+	for _, size := range []int{1, 8, 9, 1500} {
+		m := map[K]V{}
+		for i := range size {
+			m[key(i)] = *new(V)
+		}
+		for i := 0; i < size; i += 1 + size/20 {
+			before, elem := printer.Of(&m), m[key(i)]
+			require.Equal(t, before, printer.Of(&m))
+			write(&elem)
+			m[key(i)] = elem
+			require.NotEqual(t, before, printer.Of(&m), "%T of %d", m, size)
+			require.GreaterOrEqual(t, before.Cost, 2*size)
+		}
+	}
+}
+
+func TestAMapOfAnyLayoutIsReadWhole(t *testing.T) {
+	type slot struct {
+		Box  string
+		Tags []string
+		At   time.Time
+	}
+	number := func(i int) int { return i }
+	requireSeesEachEntry(t, strconv.Itoa, func(v *bool) { *v = true })
+	requireSeesEachEntry(t, strconv.Itoa, func(v *int32) { *v++ })
+	requireSeesEachEntry(t, strconv.Itoa, func(v *[3]int16) { v[2]++ })
+	requireSeesEachEntry(t, strconv.Itoa, func(v *string) { *v = "x" })
+	requireSeesEachEntry(t, strconv.Itoa, func(v *slot) { v.Tags = []string{"x"} })
+	requireSeesEachEntry(t, number, func(v **int) { *v = new(1) })
+	requireSeesEachEntry(t, number, func(v *[20]int) { v[19]++ })
+	requireSeesEachEntry(t, func(i int) int32 { return int32(i) }, func(v *int) { *v++ })
 }
