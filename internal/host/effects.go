@@ -105,15 +105,9 @@ func (s *scratch) carryOut() {
 		}
 		s.Others = emptied(s.Others)
 	}
-	if len(s.Loads) > 0 {
-		for _, start := range s.Loads {
-			t.loads.Start(start.Load, start.Urgent)
-		}
-		s.Loads = emptied(s.Loads)
-	}
-	if len(s.Lookups) > 0 {
-		t.lookUp(s.Lookups)
-		s.Lookups = emptied(s.Lookups)
+	if len(s.Loads)+len(s.Lookups) > 0 {
+		t.fetch(s.Loads, s.Lookups)
+		s.Loads, s.Lookups = emptied(s.Loads), emptied(s.Lookups)
 	}
 	if len(s.Notices) > 0 {
 		t.listeners.take(s.Notices, s)
@@ -192,16 +186,6 @@ func (t *runner) carryOut(effect actor.Effect, s *scratch) {
 		t.host.handlerFailed(e.Subject, e.Failure)
 	default:
 		panic(fmt.Sprintf("an effect of type %T has no handler", e))
-	}
-}
-
-func (t *runner) lookUp(lookups []*actor.Lookup) {
-	for _, l := range lookups {
-		t.reads.Submit(base.JobFunc(func() {
-			answer, _ := t.Query(&pb.Query{Relaxed: true, Near: true, Query: &pb.Query_Outcome{Outcome: &l.Ask}})
-			l.Outcome = answer.GetOutcome()
-			l.To.Post(l)
-		}))
 	}
 }
 

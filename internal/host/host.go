@@ -94,6 +94,8 @@ type Host struct {
 	standbys *standby.Set
 	loader   *load.Loader
 	executor *executor.Executor
+	// atHand is nil unless the host's Replicas are that.
+	atHand AtHand
 
 	actors  *actor.Host
 	cores   *permit.Cores
@@ -124,6 +126,7 @@ func New(config Config) *Host {
 		h.Kinds[hosted.Kind.Name()] = kinds.New(hosted, h.executor, config.MayCall, h.Policy.Provisional)
 	}
 	h.guard = crashguard.New(h.Env, crashguard.Disk{MarkProbe: config.MarkTrial, MarkSuspect: config.MarkSuspect, DiedIn: config.DiedIn, Following: config.Replicas})
+	h.atHand, _ = config.Replicas.(AtHand)
 	h.standbys, h.loader = standby.New(h.Env, h.guard), load.New(h.Env)
 	for shard := range config.Shards {
 		h.runners = append(h.runners, newRunner(h, uint32(shard), config.Shards))
@@ -175,6 +178,11 @@ func (h *Host) ReadState(ctx context.Context, req *tesselv1.GetStateRequest) (*t
 // epoch if the subject is vacant. It never blocks; done is called once and must not block.
 func (h *Host) Handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
 	h.runnerOf(req.Subject).arrive(arrival{requests: []*tesselv1.SendRequest{req}, replyTo: reply.Func(done), placed: true})
+}
+
+// Place is Handle for a batch of one shard's requests. It has read the list before its first reply.
+func (h *Host) Place(shard uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	h.runners[shard].arrive(arrival{requests: requests, replyTo: replyTo, placed: true})
 }
 
 // Offer runs a batch of one shard's requests, and never begins an epoch. A request whose subject is not in

@@ -27,7 +27,9 @@ type runner struct {
 	guard    *crashguard.Shard
 	standbys *standby.Shard
 	loads    *load.Shard
-	reads    *base.Pool
+	// fetcher has the one goroutine that works on fetches.
+	reads, fetcher *base.Pool
+	fetches        fetches
 
 	// yielding counts the yields that the shard has yet to answer. Until then its leader takes this host for the holder, and has not chosen it anew.
 	yielding atomic.Int32
@@ -55,6 +57,7 @@ type runner struct {
 func newRunner(h *Host, shard uint32, shards int) *runner {
 	t := &runner{host: h, sweptAt: h.Clock.Uptime(), subjects: newRoll(), reads: base.NewPool(maxShardReads, &h.Goroutines)}
 	t.Shard = &base.Shard{Env: h.Env, Number: shard, Runner: t}
+	t.fetcher = base.NewPool(1, &h.Goroutines)
 	t.guard = h.guard.For(t.Shard)
 	t.standbys = h.standbys.Add(t.guard, t)
 	t.loads = h.loader.Add(shards, t.guard, t.standbys, t)
@@ -180,4 +183,5 @@ func (t *runner) close() {
 	t.dismissWorkers()
 	t.loads.Close()
 	t.reads.Close()
+	t.fetcher.Close()
 }

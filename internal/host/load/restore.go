@@ -27,63 +27,75 @@ func (l *Load) fetch() error {
 		ask.After, ask.AfterHash = warm.View.End()
 	}
 	for {
-		l.Run, l.Image, l.View = t.Run.Load(), nil, nil
-		if !t.Policy.Provisional {
-			ask.Run = l.Run
-		}
-		answer, readAt, err := t.TimedQuery(l.Subject, &pb.Query{
-			Relaxed: !l.Strict, WantsValidity: !t.Policy.Provisional, Query: &pb.Query_Load{Load: ask},
-		})
+		answer, readAt, err := t.TimedQuery(l.Subject, l.query(ask))
 		if err != nil {
 			return err
 		}
-		if l.Image = answer.GetImage(); l.Image == nil {
-			return refusal.New(refusal.Internal, "the shard gave no image of %s", l.Subject)
-		}
-		if after := l.Image.After; after != 0 && after != ask.After {
-			l.Image = nil
-			return refusal.New(refusal.Unavailable, "the shard's image of %s goes on from entry %d, which this host does not have", l.Subject, after)
-		}
-		l.Kind.Lineage.Hear(l.Subject, l.Image)
-		l.ShardClock, l.ReadAt = ShardClock{int64(answer.Validity.GetFromMs()) - t.Clock.Uptime().Milliseconds(), answer.Validity.GetTerm()}, readAt
-		if !l.usable() {
-			return nil
-		}
-		if l.Image.Authority.GetHolder() == nil {
-			t.guard.TakeLingering(l.Subject, l.Image)
-		}
-		if l.View = decide.NewView(l.Subject, l.Run, l.Image); l.Bare {
-			return nil
-		}
-		if err := l.checkRunnable(); err != nil {
-			return err
-		}
-		if l.Image.MustEnrol {
-			if err := t.enrol(l.Run); err != nil {
-				return err
-			}
-		}
-		// Without a state to rebuild, none of the kind's code runs.
-		whole := l.Image.After != 0 && l.Image.After == l.Image.Position
-		if !whole {
-			if err := l.awaitProbe(); err != nil {
-				return err
-			}
-		}
-		forms := l.start(warm)
-		l.Tail.PassedOver = l.Tail.PassedOver || ask.SnapshotBefore != 0 || t.Policy.ResumesReplay()
-		if l.Kind.Code != nil {
-			l.View.MarkNewForms(forms)
-		}
-		if whole {
-			return nil
-		}
-		if err := l.rebuild(); !errors.Is(err, errBadSnapshot) {
+		if err := l.take(answer, readAt, ask, warm); !errors.Is(err, errBadSnapshot) {
 			return err
 		}
 		ask = &pb.Load{Subject: l.Subject, EventsOnly: ask.EventsOnly, SnapshotBefore: l.Image.Snapshot.Position}
 	}
 }
+
+// query begins a try, for the present run.
+func (l *Load) query(ask *pb.Load) *pb.Query {
+	t := l.shard
+	if l.Run, l.Image, l.View = t.Run.Load(), nil, nil; !t.Policy.Provisional {
+		ask.Run = l.Run
+	}
+	return &pb.Query{Relaxed: !l.Strict, WantsValidity: !t.Policy.Provisional, Query: &pb.Query_Load{Load: ask}}
+}
+
+// take makes a view of the shard's answer. warm may be nil.
+func (l *Load) take(answer *pb.Answer, readAt time.Duration, ask *pb.Load, warm *standby.Standby) error {
+	t := l.shard
+	if l.Image = answer.GetImage(); l.Image == nil {
+		return refusal.New(refusal.Internal, "the shard gave no image of %s", l.Subject)
+	}
+	if after := l.Image.After; after != 0 && after != ask.After {
+		l.Image = nil
+		return refusal.New(refusal.Unavailable, "the shard's image of %s goes on from entry %d, which this host does not have", l.Subject, after)
+	}
+	l.Kind.Lineage.Hear(l.Subject, l.Image)
+	l.ShardClock, l.ReadAt = ShardClock{int64(answer.Validity.GetFromMs()) - t.Clock.Uptime().Milliseconds(), answer.Validity.GetTerm()}, readAt
+	if !l.usable() {
+		return nil
+	}
+	if l.Image.Authority.GetHolder() == nil {
+		t.guard.TakeLingering(l.Subject, l.Image)
+	}
+	if l.View = decide.NewView(l.Subject, l.Run, l.Image); l.Bare {
+		return nil
+	}
+	if err := l.checkRunnable(); err != nil {
+		return err
+	}
+	if l.Image.MustEnrol {
+		if err := t.enrol(l.Run); err != nil {
+			return err
+		}
+	}
+	// Without a state to rebuild, none of the kind's code runs.
+	whole := isWhole(l.Image)
+	if !whole {
+		if err := l.awaitProbe(); err != nil {
+			return err
+		}
+	}
+	forms := l.start(warm)
+	l.Tail.PassedOver = l.Tail.PassedOver || ask.SnapshotBefore != 0 || t.Policy.ResumesReplay()
+	if l.Kind.Code != nil {
+		l.View.MarkNewForms(forms)
+	}
+	if whole {
+		return nil
+	}
+	return l.rebuild()
+}
+
+// isWhole reports whether an image ends where its asker's standby does.
+func isWhole(image *pb.Image) bool { return image.After != 0 && image.After == image.Position }
 
 // checkRunnable stops a subject that is set aside, or has an event or an unsettled action that this code does not read.
 func (l *Load) checkRunnable() error {

@@ -55,6 +55,12 @@ func (t *Shard) claim(id hashmap.Print) (_ *Standby, exists bool) {
 	return *found, true
 }
 
+// ClaimAtOnce is Claim, but also returns nil rather than wait.
+func (t *Shard) ClaimAtOnce(subject string) *Standby {
+	s, _ := t.claim(hashmap.OfString(subject))
+	return s
+}
+
 // Claim returns a subject's standby for a load, or nil. Release must follow.
 func (t *Shard) Claim(subject string) *Standby {
 	for id, began := hashmap.OfString(subject), time.Now(); ; time.Sleep(claimPoll) {

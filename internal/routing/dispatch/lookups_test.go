@@ -1,6 +1,8 @@
 package dispatch_test
 
 import (
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -28,6 +30,8 @@ const (
 type slowDisk struct{ dispatch.Leader }
 
 func (slowDisk) CachedAuthority(uint32, string) *pb.Authority { return nil }
+
+func (slowDisk) AuthoritiesAtHand(uint32, []string) []*pb.Authority { return nil }
 
 func (slowDisk) Authority(uint32, string) (*pb.Authority, error) {
 	time.Sleep(diskRead)
@@ -91,5 +95,68 @@ func TestADiskReadHoldsUpOnlyItsOwnSubject(t *testing.T) {
 		require.Zero(t, time.Since(began))
 		require.Equal(t, tesselv1.Status_SAVED, (<-send(warm)).Status)
 		require.Equal(t, []string{"run " + warm, "run " + cold, "wake " + warm, "run " + warm}, host.lines, "what is in the inbox goes first")
+	})
+}
+
+// afterFailover is a leader whose subjects are all its own. It has all but the cold one in memory, once its fence is saved.
+type afterFailover struct {
+	slowDisk
+	fenced chan struct{}
+}
+
+func (l afterFailover) AuthoritiesAtHand(_ uint32, subjects []string) (authorities []*pb.Authority) {
+	<-l.fenced
+	for _, id := range subjects {
+		if authorities = append(authorities, nil); id != cold {
+			authorities[len(authorities)-1] = &pb.Authority{Holder: &pb.Run{Host: &tesselv1.Host{Name: membershiptest.Leader, Boot: 1}}}
+		}
+	}
+	return authorities
+}
+
+func (h *logbook) Place(_ uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	var ids []string
+	for i, req := range requests {
+		ids = append(ids, req.RequestId)
+		defer reply.To(replyTo, i)(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 1})
+	}
+	h.note("together " + strings.Join(ids, " "))
+}
+
+type tally chan int
+
+func (t tally) Receive(replies []reply.Reply) {
+	for _, r := range replies {
+		t <- r.Index
+	}
+}
+
+func TestRequestsThatWaitForAFenceArePlacedTogetherAndInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, host, shard := fault.NewMemNetwork(1, time.Millisecond, time.Millisecond), new(logbook), afterFailover{fenced: make(chan struct{})}
+		p := membershiptest.Process{Env: env.Env{Net: net.Boot(membershiptest.Leader), Clock: fault.NewFakeClock()}, Name: membershiptest.Leader, Boot: 1, Listens: true}
+		leader := membershiptest.Start(t, p, func(m *transport.Mesh, members *membership.Roster) *dispatch.Dispatcher {
+			return dispatch.New(dispatch.Config{Mesh: m, Roster: members, Host: host, Leader: shard, Clock: p.Clock})
+		})
+		time.Sleep(time.Second)
+		answered, sent := make(tally, 10), 0
+		send := func(subjects ...string) {
+			var batch []*tesselv1.SendRequest
+			for _, id := range subjects {
+				batch, sent = append(batch, &tesselv1.SendRequest{Subject: id, RequestId: strconv.Itoa(sent)}), sent+1
+			}
+			leader.Send(batch, answered)
+			synctest.Wait()
+		}
+		send("s/k/a")
+		send("s/k/b", cold, "s/k/c")
+		send("s/k/a", "s/k/b")
+		close(shard.fenced)
+		var order []int
+		for range sent {
+			order = append(order, <-answered)
+		}
+		require.Equal(t, []string{"together 0", "together 1 3 4 5", "run " + cold}, host.lines)
+		require.Equal(t, 1, order[sent-1], "a disk read holds up no other subject")
 	})
 }

@@ -45,7 +45,7 @@ func (d *desk) accept(requests []*tesselv1.SendRequest, indexes []int, replyTo r
 	o.at = d.Roster.View().Leaders[d.shard].Link
 	leads := o.at.Name == d.Roster.Name()
 	for i, req := range requests {
-		if leads && !d.lookups.has(req.Subject) {
+		if leads && !d.isSought(req.Subject) {
 			o.requests, o.indexes = append(o.requests, req), append(o.indexes, indexes[i])
 		} else {
 			legs = append(legs, d.aim(o.follow(req, indexes[i]), o.at, false))
@@ -124,11 +124,13 @@ func (o *offer) Receive(replies []reply.Reply) {
 	if len(finals) > 0 {
 		o.replyTo.Receive(finals)
 	}
+	var visits []visit
 	for _, s := range setbacks {
 		if s.receipt != nil {
 			d.answered(s.hop, s.receipt)
 		} else {
-			d.seek(d.visitOf(s.hop, s.req, o.arrived))
+			visits = append(visits, d.visitOf(s.hop, s.req, o.arrived))
 		}
 	}
+	d.seek(visits)
 }

@@ -33,18 +33,7 @@ func (d *Dispatcher) cachedHolder(id string) *tesselv1.Host {
 
 // place may read the disk. It is the leader's answer to where a subject runs.
 // A wrong answer costs an attempt: the shard lets only one host write. A wake has no command.
-func (d *Dispatcher) place(id, command string) (at spot, refused *tesselv1.Refusal) {
-	at, refused = d.choosePlace(id, command)
-	// A caller's mistake in the name of a kind is only the caller's business.
-	if !refusal.Is(refused, refusal.NoHost) {
-		d.unhosted.Forget(id)
-	} else if command == "" || d.wasInUse(id) {
-		d.unhosted.Note(id, refused.Reason, d.Clock.Uptime())
-	}
-	return at, refused
-}
-
-func (d *Dispatcher) choosePlace(id, command string) (spot, *tesselv1.Refusal) {
+func (d *Dispatcher) place(id, command string) (spot, *tesselv1.Refusal) {
 	shard := subject.Shard(id, len(d.desks))
 	authority, err := d.Leader.Authority(shard, id)
 	if err != nil {
@@ -53,6 +42,23 @@ func (d *Dispatcher) choosePlace(id, command string) (spot, *tesselv1.Refusal) {
 	if authority == nil {
 		return spot{}, refusal.New(refusal.Moving, "shard %d is changing its leader", shard)
 	}
+	return d.placeBy(authority, id, command, func(q *pb.Query) *pb.Answer { return d.Leader.Query(d.tasks.Context(), shard, q) })
+}
+
+// placeBy is place for a subject whose authority is known. It calls ask only if the hosts of its kind have unlike code.
+func (d *Dispatcher) placeBy(authority *pb.Authority, id, command string, ask func(*pb.Query) *pb.Answer) (at spot, refused *tesselv1.Refusal) {
+	at, refused = d.choosePlace(authority, id, command, ask)
+	// A caller's mistake in the name of a kind is only the caller's business.
+	if !refusal.Is(refused, refusal.NoHost) {
+		d.unhosted.Forget(id)
+	} else if command == "" || d.wasInUse(id, authority) {
+		d.unhosted.Note(id, refused.Reason, d.Clock.Uptime())
+	}
+	return at, refused
+}
+
+func (d *Dispatcher) choosePlace(authority *pb.Authority, id, command string, ask func(*pb.Query) *pb.Answer) (spot, *tesselv1.Refusal) {
+	shard := subject.Shard(id, len(d.desks))
 	if authority.Retired {
 		return spot{retired: true}, nil
 	}
@@ -63,7 +69,7 @@ func (d *Dispatcher) choosePlace(id, command string) (spot, *tesselv1.Refusal) {
 	if err != nil {
 		return spot{}, refusal.New(refusal.Invalid, "%v", err)
 	}
-	view, answered := d.Roster.View().For(id, parsed.Kind, func(q *pb.Query) *pb.Answer { return d.Leader.Query(d.tasks.Context(), shard, q) })
+	view, answered := d.Roster.View().For(id, parsed.Kind, ask)
 	if !answered {
 		return spot{}, refusal.New(refusal.Moving, "shard %d is changing its leader", shard)
 	}

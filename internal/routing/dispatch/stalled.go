@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
@@ -14,12 +15,11 @@ func (d *Dispatcher) noteKinds() {
 }
 
 // wasInUse reports whether a subject has a journal, or its kind has had a host.
-func (d *Dispatcher) wasInUse(id string) bool {
+func (d *Dispatcher) wasInUse(id string, authority *pb.Authority) bool {
 	parsed, _ := subject.Parse(id)
 	if _, hosted := d.kinds.Load(parsed.Kind); hosted {
 		return true
 	}
-	authority, _ := d.Leader.Authority(subject.Shard(id, len(d.desks)), id)
 	return authority.GetEpoch() > 0
 }
 

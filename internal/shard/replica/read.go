@@ -30,8 +30,7 @@ func (r *Replica) ownAnswer(ctx context.Context, t *tenure, q *pb.Query) *pb.Ans
 	}
 	read := q.GetJournal()
 	if read == nil || q.WaitMs == 0 {
-		answer := t.courier.explain(r.withSurvivors(ctx, q, r.withAbandonments(r.askWithRuns(ctx, t, r.inThisHistory(q)))))
-		return r.withBounds(r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, r.withDates(q, answer)))))
+		return r.asLeader(ctx, t, q, r.askWithRuns(ctx, t, r.inThisHistory(q)))
 	}
 	grown, leave := r.followers.join(read.Subject)
 	defer leave()
@@ -47,6 +46,12 @@ func (r *Replica) ownAnswer(ctx context.Context, t *tenure, q *pb.Query) *pb.Ans
 	case <-ctx.Done():
 	}
 	return answer
+}
+
+// asLeader adds to an answer what only the leader knows.
+func (r *Replica) asLeader(ctx context.Context, t *tenure, q *pb.Query, answer *pb.Answer) *pb.Answer {
+	answer = t.courier.explain(r.withSurvivors(ctx, q, r.withAbandonments(answer)))
+	return r.withBounds(r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, r.withDates(q, answer)))))
 }
 
 func (r *Replica) ask(ctx context.Context, q *pb.Query) *pb.Answer {

@@ -21,6 +21,10 @@ func (r *Replica) askWithRuns(ctx context.Context, t *tenure, q *pb.Query) *pb.A
 		runs = r.state.Runs()
 		answer = r.ask(ctx, q)
 	}
+	return t.withRuns(q, answer, runs)
+}
+
+func (t *tenure) withRuns(q *pb.Query, answer *pb.Answer, runs []*pb.Run) *pb.Answer {
 	if denies(q, answer) {
 		answer.GetOutcome().Runs = withoutTractors(runs)
 	}
