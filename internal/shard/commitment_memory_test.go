@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -207,4 +208,31 @@ func TestACommitmentThatSettlesSoonIsNeverWrittenAsOpen(t *testing.T) {
 		require.Empty(t, apply(r.change(job, st.Release(id))))
 		require.Equal(t, rows, apply(r.change(job, fulfil(id))))
 	}
+}
+
+func TestAnIDThatNamedALaterEntryIsNotOpenedAgainThere(t *testing.T) {
+	for _, format := range []uint32{6, shard.BatchFormat} {
+		r, id := newRig(t), commitment.WithOrigin("c", job, 3)
+		for _, command := range []func() *pb.Command{
+			func() *pb.Command { return r.begin(job, runA, plain(id), st.Release(id)) },
+			func() *pb.Command { return r.change(job, fulfil(id)) },
+		} {
+			batch := st.Batch(0, 0, command())
+			batch.Format = format
+			require.Equal(t, pb.Verdict_ACCEPTED, r.apply(batch)[0].Verdict)
+		}
+		r.tick()
+		r.reopen()
+		r.refused(refusal.WrongState, r.change(job, plain(id)))
+	}
+}
+
+func TestAnIDThatNamesItsOwnEntryIsNotLookedUp(t *testing.T) {
+	r, d := newRig(t), newDeferrer(t, 1<<20)
+	r.ok(r.begin(job, runA))
+	d.follow(r)
+	before := d.tables.reads
+	r.ok(r.change(job, plain(r.newID(job, "c"))))
+	d.follow(r)
+	require.Equal(t, before, d.tables.reads)
 }

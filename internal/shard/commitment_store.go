@@ -23,13 +23,15 @@ type commitmentStore struct {
 	// refillFrom is how far the unsettled commitments have been read since the machine was opened. It is nil at the end.
 	refillFrom rowKey
 	shedding   shedding
+	// falseOrigins says that falseOriginsKey has a row.
+	falseOrigins bool
 	// writing is for the record that is being written back.
 	writing recordParts
 }
 
 // expect is a hint that a commitment will be changed shortly. It returns what openCommitments.prefetch needs, a little later.
 func (s *commitmentStore) expect(step *preparedStep, change *commitment.Change) hashmap.Print {
-	if change.GetOpen() != nil {
+	if change.GetOpen() != nil && (s.falseOrigins || !s.follows(falseOriginsAreNoted)) {
 		s.out.out.Expect(s.out.lendKey(keyRoom().commitment(commitmentTable, step.Subject, change.Id)))
 	}
 	id := hashmap.OfString(change.Id)
@@ -40,11 +42,19 @@ func (s *commitmentStore) expect(step *preparedStep, change *commitment.Change) 
 }
 
 // borrow is find without a copy. The record must not be changed, and is good until the next draft.
-func (s *commitmentStore) borrow(d *draft, id string) *commitment.Record {
+func (s *commitmentStore) borrow(d *draft, id string, key hashmap.Print) *commitment.Record {
 	h := d.head
-	if held := s.open.get(d.nameOf(id)); held != nil {
+	if held := s.open.get(heldName{h.print, key}); held != nil {
 		return held.in(d.room.before.reuse())
 	}
+	if s.isUnused(h, h.originOf(id)) {
+		return nil
+	}
+	return s.borrowRow(d, id)
+}
+
+func (s *commitmentStore) borrowRow(d *draft, id string) *commitment.Record {
+	h := d.head
 	encoded, found := s.rows.get(keyRoom().commitment(commitmentTable, h.subject, id))
 	if !found && h.hasReached(id) {
 		if encoded, found = s.rows.get(keyRoom().commitment(transientTable, h.subject, id)); !found {
@@ -61,21 +71,27 @@ func (s *commitmentStore) borrow(d *draft, id string) *commitment.Record {
 func (s *commitmentStore) commit(d *draft) {
 	h, floorLeft := d.head, false
 	for _, e := range d.commitments.list {
-		s.noteCrossedRuling(h, e)
+		if h.InboxItems > 0 || e.after.OutranRuling {
+			s.noteCrossedRuling(h, e)
+		}
 		if d.entry.GetUndated() != nil {
 			s.dateStep(d, e)
 		}
 		if s.folds() {
 			s.classify(h, e.before, e.after)
 		}
-		s.store(h, d.nameOf(e.name), e.before, e.after)
-		s.moveRetry(d, e)
-		s.listContradiction(e.before.GetCommitment().GetContradiction(), e.after.Commitment)
+		s.store(h, heldName{h.print, e.print}, e.before, e.after)
+		// A retry that succeeds may cancel, and the outcome handler then fail, which leaves the count as it was.
+		if e.name == d.retried || e.after.Commitment.HandlerFailures != e.before.GetCommitment().GetHandlerFailures() {
+			s.moveRetry(d, e)
+		}
+		if e.after.Commitment.Contradiction != nil {
+			s.listContradiction(e.before.GetCommitment().GetContradiction(), e.after.Commitment)
+		}
 		floorLeft = floorLeft || e.after.Ordinal == h.UnsettledFloor+1 && !isUnsettled(e.after)
 	}
-	growth := d.commitments.growth(weighCommitment)
-	h.UnsettledItems += growth.items
-	h.UnsettledBytes += growth.bytes
+	h.UnsettledItems += d.moreUnsettled.items
+	h.UnsettledBytes += d.moreUnsettled.bytes
 	if floorLeft {
 		h.UnsettledFloor++
 		s.raiseUnsettledFloor(h)
@@ -108,12 +124,18 @@ func (s *commitmentStore) store(h *head, name heldName, before, after *commitmen
 	}
 	if !isUnsettled(after) {
 		s.applied.Settled = append(s.applied.Settled, id)
-		s.shedLater(after)
+		if !isTransient(after) {
+			s.shedLater(after)
+		}
 	}
 	if listedKey(after) != listedKey(before) {
 		s.history.keys.count()
 	}
-	held, written := s.open.get(name), before
+	var held *heldRecord
+	if before != nil {
+		held = s.open.get(name)
+	}
+	written := before
 	switch {
 	case held == nil || !held.unwritten:
 	case c.IdempotencyKey != before.Commitment.IdempotencyKey:
@@ -255,10 +277,6 @@ func handlerHung(r *commitment.Record) bool {
 
 func (s *commitmentStore) moveRetry(d *draft, e *edit[commitment.Record]) {
 	failures := e.after.Commitment.HandlerFailures
-	// A retry that succeeds may cancel, and the outcome handler then fail, which leaves the count as it was.
-	if e.name != d.retried && failures == e.before.GetCommitment().GetHandlerFailures() {
-		return
-	}
 	s.alarms.move(retryKey(e.before), nil, 0)
 	switch r := (retry{retryAlarm, d.head.subject, e.name}); {
 	case !s.follows(retriesGoByTheShardsClock):

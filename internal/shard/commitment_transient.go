@@ -36,8 +36,11 @@ func (s *commitmentStore) classify(h *head, before, after *commitment.Record) {
 	c := after.Commitment
 	if before == nil {
 		s.signpost(h, after.Ordinal)
-		if origin := commitment.OriginOf(c.Id); origin.Position == h.position && origin.IsIn(h.subject) {
+		switch origin := h.originOf(c.Id); {
+		case origin == h.position:
 			after.FoldBefore = s.history.segments + foldSegments
+		case origin > h.position:
+			s.noteFalseOrigins()
 		}
 	}
 	// A step can mark an echo without its entry saying so.
@@ -88,10 +91,4 @@ func (s *commitmentStore) standIn(h *head, id string) *commitment.Record {
 	}
 	ending := &tesselv1.Settlement{State: tesselv1.CommitmentState_FULFILLED, Basis: tesselv1.Basis_REPORT}
 	return &commitment.Record{Commitment: &tesselv1.Commitment{Subject: h.subject, Id: id, State: ending.State, Settlement: ending}}
-}
-
-// hasReached reports whether the origin of an id is an entry in the subject's journal.
-func (h *head) hasReached(id string) bool {
-	origin := commitment.OriginOf(id)
-	return origin.Position <= h.position && origin.IsIn(h.subject)
 }

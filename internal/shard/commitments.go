@@ -14,15 +14,16 @@ func (d *draft) facts() commitment.Step {
 }
 
 func (s *commitmentStore) edit(d *draft, id string) *edit[commitment.Record] {
-	return d.commitments.touch(id, func() *commitment.Record { return s.borrow(d, id) })
-}
-
-// nameOf spares the first commitment that a step changes a second hash.
-func (d *draft) nameOf(id string) heldName {
-	if d.changed != (hashmap.Print{}) && id == d.entry.Commitments[0].Id {
-		return heldName{d.head.print, d.changed}
+	if known := d.commitments.find(id); known != nil {
+		return known
 	}
-	return d.head.nameOf(id)
+	key := d.changed
+	if len(d.commitments.list) > 0 || key == (hashmap.Print{}) {
+		key = hashmap.OfString(id)
+	}
+	e := d.commitments.add(id, s.borrow(d, id, key))
+	e.print = key
+	return e
 }
 
 // draft checks a step's changes, and works out the records that they leave. It changes nothing.
@@ -38,10 +39,14 @@ func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
 		if reason := step.Forbids(e.after, change); reason != "" {
 			return wrongState("change %d, to commitment %s, is not allowed: %s", i, change.Id, reason)
 		}
-		if refused := s.checkOrder(d, change, e.after.GetCommitment()); refused != nil {
-			return refused
+		if d.head.InboxItems > 0 {
+			if refused := s.checkOrder(d, change, e.after.GetCommitment()); refused != nil {
+				return refused
+			}
 		}
-		s.traceDoubt(d.room.editable(e), change)
+		if row := d.room.editable(e); row.Reassured || row.Orphaned != "" {
+			s.traceDoubt(row, change)
+		}
 		commitment.Apply(e.after, d.room.made.reuse(), d.head.subject, change, d.entry)
 		if !s.follows(handBacksAreNoted) {
 			e.after.Commitment.HandedBack = false
@@ -54,7 +59,12 @@ func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
 				e.after.OpeningIndex = uint32(opened - d.head.Opened - 1)
 			}
 		}
-		s.draftClaim(d, i, change, e.after.Commitment)
+		if c := e.after.Commitment; c.Promise.GetKey() != "" {
+			s.draftClaim(d, i, change, c)
+		}
+	}
+	if d.weighCommitments(); d.taken == nil {
+		return nil
 	}
 	for _, row := range s.noticed(d) {
 		if refused := step.CheckHeeded(d.current(row)); refused != nil {
@@ -108,9 +118,10 @@ func weighCommitment(row *commitment.Record) usage {
 	return usage{1, int64(row.Commitment.Promise.SizeVT())}
 }
 
+func (d *draft) weighCommitments() { d.moreUnsettled = d.commitments.growth(weighCommitment) }
+
 func (d *draft) checkUnsettledRoom() *tesselv1.Refusal {
-	return checkRoom("unsettled commitments", usage{d.head.UnsettledItems, d.head.UnsettledBytes},
-		d.commitments.growth(weighCommitment), usage{limits.Unsettled, limits.UnsettledBytes})
+	return checkRoom("unsettled commitments", usage{d.head.UnsettledItems, d.head.UnsettledBytes}, d.moreUnsettled, usage{limits.Unsettled, limits.UnsettledBytes})
 }
 
 // confirmRelease is the last word before an action starts that has been in doubt. A holder

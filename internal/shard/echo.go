@@ -305,6 +305,16 @@ func EchoOf(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) Echo {
 	return EchoIn(c)
 }
 
+// mayFollowEcho is false if checkEcho would find nothing.
+func (d *draft) mayFollowEcho() bool {
+	for _, e := range d.commitments.list {
+		if e.after.Commitment.EchoMs > 0 {
+			return true
+		}
+	}
+	return d.taken != nil || d.entry.EndsEcho != nil || d.entry.Cause != nil
+}
+
 // checkEcho refuses a step that follows from an echo, and does not say so.
 func (d *draft) checkEcho() *tesselv1.Refusal {
 	least := d.taken.GetEchoMs()

@@ -3,12 +3,15 @@ package shard
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // edit is a named row before and after a step. nil stands for no row.
 type edit[T any] struct {
 	name          string
 	before, after *T
+	// print is that of a commitment's id.
+	print hashmap.Print
 }
 
 // edits holds the rows that a step changes, in the order in which it first names them. It must not be copied.
@@ -42,14 +45,18 @@ func (e *edits[T]) touch(name string, load func() *T) *edit[T] {
 	if known := e.find(name); known != nil {
 		return known
 	}
+	return e.add(name, load())
+}
+
+// add begins the edit of a row that has none.
+func (e *edits[T]) add(name string, row *T) *edit[T] {
 	added := &e.first
 	if e.list == nil {
 		e.list = e.room[:0]
 	} else {
 		added = new(edit[T])
 	}
-	row := load()
-	*added, e.list = edit[T]{name: name, before: row, after: row}, append(e.list, added)
+	added.name, added.before, added.after, e.list = name, row, row, append(e.list, added)
 	switch {
 	case e.byName != nil:
 		e.byName[name] = added

@@ -2,13 +2,15 @@ package shard
 
 import (
 	"encoding/binary"
+	"math/bits"
+	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
-// subjectNumbers has the fields of a pb.SubjectRow that usual steps read or change.
+// subjectNumbers has the fields of a pb.SubjectRow that usual steps read or change. Each of its numbers is a word, in the order of flatFields.
 type subjectNumbers struct {
 	Epoch, Run                       uint64
 	LastSequence, InboxFloor         uint64
@@ -21,19 +23,44 @@ type subjectNumbers struct {
 	ParkedItems, ParkedBytes         int64
 	IndexedThrough                   uint64
 	Forcings, MarkedAt               uint64
-	Retired, Retiring, AwaitsHost    bool
+	// These are seldom set, so the tail has them.
+	subjectFlags
 }
+
+type subjectFlags struct{ Retired, Retiring, AwaitsHost bool }
+
+// flatFields has the numbers of those words' fields. A test holds them to the schema.
+var flatFields = [...]uint16{1, runField, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 25, 26, 50, 51, 52, 430, 431}
+
+const (
+	runField, runTag                             = 2, 2<<3 | byte(protowire.Fixed64Type)
+	retiredField, retiringField, awaitsHostField = 27, 28, 240
+)
+
+func (n *subjectNumbers) words() *[len(flatFields)]uint64 {
+	return (*[len(flatFields)]uint64)(unsafe.Pointer(n))
+}
+
+// wordOf gives the place of a field among the words, counted from 1, or 0. tagOf has each word's tag, of one byte or two.
+var wordOf, tagOf = func() (places [512]uint8, tags [len(flatFields)]uint16) {
+	for i, field := range flatFields {
+		places[field] = uint8(i + 1)
+		tags[i] = binary.LittleEndian.Uint16(append(protowire.AppendTag(nil, protowire.Number(field), protowire.VarintType), 0))
+	}
+	return places, tags
+}()
 
 // flatSubject is a pb.SubjectRow, parsed in place. Any field that subjectNumbers lacks stays encoded until a rule asks for it.
 type flatSubject struct {
 	subjectNumbers
 	// tail has those fields, in order. It is out of date while decoded is set.
-	tail    []byte
-	decoded bool
-	rest    pb.SubjectRow
+	tail        []byte
+	flagsInTail subjectFlags
+	decoded     bool
+	rest        pb.SubjectRow
 }
 
-// rare returns the fields that are not flat, which may be changed there. The flat ones are zero in it.
+// rare returns the fields that are not flat, which may be changed there. The flat ones mean nothing in it.
 func (s *flatSubject) rare() *pb.SubjectRow {
 	if !s.decoded {
 		s.rest, s.decoded = pb.SubjectRow{}, true
@@ -47,36 +74,44 @@ func (s *flatSubject) rare() *pb.SubjectRow {
 // parse replaces all that s has, and keeps no pointer into the row.
 func (s *flatSubject) parse(row []byte) {
 	s.subjectNumbers, s.tail, s.decoded = subjectNumbers{}, s.tail[:0], false
+	words := s.words()
 	for at := 0; at < len(row); {
-		var tag, value uint64
-		start := at
-		switch tag, at = uvarintAt(row, at); protowire.Type(tag & 7) {
-		case protowire.VarintType:
-			value, at = uvarintAt(row, at)
-		case protowire.Fixed64Type:
-			if at += 8; at <= len(row) {
-				value = binary.LittleEndian.Uint64(row[at-8:])
-			}
-		case protowire.BytesType:
-			value, at = uvarintAt(row, at)
-			at += int(min(value, uint64(len(row))))
-		case protowire.Fixed32Type:
-			at += 4
-		default:
-			at = len(row) + 1
+		// The fields from 7 to 15 lie side by side, and have tags of one byte.
+		if word := bits.RotateLeft8(row[at], -3) - 7 + 2; word-2 <= 15-7 {
+			words[word], at = uvarintAt(row, at+1)
+		} else {
+			at = s.parseField(row, at)
 		}
 		if at > len(row) {
 			damaged("a subject's row is malformed")
 		}
-		if !s.set(tag>>3, value) {
-			s.tail = append(s.tail, row[start:at]...)
-		}
 	}
+	s.flagsInTail = s.subjectFlags
+}
+
+// parseField returns where the field ends, which is past the row if it is malformed.
+func (s *flatSubject) parseField(row []byte, start int) (end int) {
+	if row[start] == runTag && start+9 <= len(row) {
+		s.Run = binary.LittleEndian.Uint64(row[start+1:])
+		return start + 9
+	}
+	tag, end := uvarintAt(row, start)
+	if field := bits.RotateLeft64(tag, -3); field < uint64(len(wordOf)) && wordOf[field] > 0 {
+		s.words()[wordOf[field]-1], end = uvarintAt(row, end)
+	} else if end = endOfField(row, start); end <= len(row) {
+		s.keep(tag>>3, row[start:end])
+	}
+	return end
+}
+
+func (s *flatSubject) keep(field uint64, encoded []byte) {
+	s.tail = append(s.tail, encoded...)
+	s.Retired, s.Retiring, s.AwaitsHost = s.Retired || field == retiredField, s.Retiring || field == retiringField, s.AwaitsHost || field == awaitsHostField
 }
 
 // uvarintAt also returns where the number ends, which is past the data if it is cut short.
 func uvarintAt(data []byte, at int) (n uint64, end int) {
-	for shift := 0; at < len(data); shift += 7 {
+	for shift := 0; uint(at) < uint(len(data)); shift += 7 {
 		b := data[at]
 		if n, at = n|uint64(b&0x7f)<<(shift&63), at+1; b < 0x80 {
 			return n, at
@@ -85,124 +120,84 @@ func uvarintAt(data []byte, at int) (n uint64, end int) {
 	return 0, len(data) + 1
 }
 
-// set reports whether a field is flat. A test holds these numbers, and those in appendTo, to the schema.
-func (n *subjectNumbers) set(field, value uint64) bool {
-	switch field {
-	case 1:
-		n.Epoch = value
-	case 2:
-		n.Run = value
-	case 7:
-		n.LastSequence = value
-	case 8:
-		n.InboxFloor = value
-	case 9:
-		n.InboxItems = int64(value)
-	case 10:
-		n.MailItems = int64(value)
-	case 11:
-		n.MailBytes = int64(value)
-	case 12:
-		n.Opened = value
-	case 13:
-		n.UnsettledFloor = value
-	case 14:
-		n.UnsettledItems = int64(value)
-	case 15:
-		n.UnsettledBytes = int64(value)
-	case 16:
-		n.TimerItems = int64(value)
-	case 17:
-		n.TimerBytes = int64(value)
-	case 18:
-		n.OutboxItems = int64(value)
-	case 19:
-		n.OutboxBytes = int64(value)
-	case 25:
-		n.RejectedSteps = value
-	case 26:
-		n.Signpost = value
-	case 27:
-		n.Retired = value != 0
-	case 28:
-		n.Retiring = value != 0
-	case 50:
-		n.ParkedItems = int64(value)
-	case 51:
-		n.ParkedBytes = int64(value)
-	case 52:
-		n.IndexedThrough = value
-	case 240:
-		n.AwaitsHost = value != 0
-	case 430:
-		n.Forcings = value
-	case 431:
-		n.MarkedAt = value
+// endOfField is past the data if the field is malformed.
+func endOfField(data []byte, start int) int {
+	tag, at := uvarintAt(data, start)
+	switch value, end := uvarintAt(data, at); protowire.Type(tag & 7) {
+	case protowire.VarintType:
+		return end
+	case protowire.BytesType:
+		return end + int(min(value, uint64(len(data))))
+	case protowire.Fixed64Type:
+		return at + 8
+	case protowire.Fixed32Type:
+		return at + 4
 	default:
-		return false
+		return len(data) + 1
 	}
-	return true
 }
 
 // appendTo appends the very bytes that the generated encoder would, since rows and trails are compared across releases.
 func (s *flatSubject) appendTo(row []byte) []byte {
-	if s.decoded {
-		s.tail = append(s.tail[:0], make([]byte, s.rest.SizeVT())...)
-		_, err := s.rest.MarshalToSizedBufferVT(s.tail)
-		must(err)
+	if s.decoded || s.subjectFlags != s.flagsInTail {
+		s.encodeTail()
 	}
-	w := fieldMerger{row, s.tail}
-	if w.number(1, s.Epoch); s.Run != 0 {
-		w.row = binary.LittleEndian.AppendUint64(append(w.row, 2<<3|byte(protowire.Fixed64Type)), s.Run)
+	tail := s.tail
+	for set := s.nonzeroWords(); set != 0; set &= set - 1 {
+		i := bits.TrailingZeros32(set)
+		if len(tail) > 0 {
+			row, tail = appendFieldsBefore(row, tail, flatFields[i])
+		}
+		switch value, tag := s.words()[i], tagOf[i]; {
+		case flatFields[i] == runField:
+			row = binary.LittleEndian.AppendUint64(append(row, runTag), value)
+		case tag < 0x80:
+			row = binary.AppendUvarint(append(row, byte(tag)), value)
+		default:
+			row = binary.AppendUvarint(append(row, byte(tag), byte(tag>>8)), value)
+		}
 	}
-	w.number(7, s.LastSequence)
-	w.number(8, s.InboxFloor)
-	w.number(9, uint64(s.InboxItems))
-	w.number(10, uint64(s.MailItems))
-	w.number(11, uint64(s.MailBytes))
-	w.number(12, s.Opened)
-	w.number(13, s.UnsettledFloor)
-	w.number(14, uint64(s.UnsettledItems))
-	w.number(15, uint64(s.UnsettledBytes))
-	w.number(16, uint64(s.TimerItems))
-	w.number(17, uint64(s.TimerBytes))
-	w.number(18, uint64(s.OutboxItems))
-	w.number(19, uint64(s.OutboxBytes))
-	w.number(25, s.RejectedSteps)
-	w.number(26, s.Signpost)
-	w.flag(27, s.Retired)
-	w.flag(28, s.Retiring)
-	w.number(50, uint64(s.ParkedItems))
-	w.number(51, uint64(s.ParkedBytes))
-	w.number(52, s.IndexedThrough)
-	w.flag(240, s.AwaitsHost)
-	w.number(430, s.Forcings)
-	w.number(431, s.MarkedAt)
-	return append(w.row, w.tail...)
+	if len(tail) > 0 {
+		row = append(row, tail...)
+	}
+	return row
 }
 
-// fieldMerger appends numbers to a message, with some encoded fields in their places among them.
-type fieldMerger struct{ row, tail []byte }
-
-func (w *fieldMerger) number(field, value uint64) {
-	if value != 0 {
-		w.put(field<<3, value)
+// nonzeroWords has a bit for each.
+func (n *subjectNumbers) nonzeroWords() (set uint32) {
+	w := n.words()
+	for i := len(w) - 2; i >= 0; i -= 2 {
+		set = set<<2 | isSet(w[i+1])<<1 | isSet(w[i])
 	}
+	return set
 }
 
-func (w *fieldMerger) flag(field uint64, set bool) {
-	if set {
-		w.put(field<<3, 1)
+func isSet(word uint64) (bit uint32) {
+	if word != 0 {
+		bit = 1
 	}
+	return bit
 }
 
-func (w *fieldMerger) put(tag, value uint64) {
-	for len(w.tail) > 0 {
-		if next, _ := uvarintAt(w.tail, 0); next > tag {
+// appendFieldsBefore moves the fields that have lower numbers.
+func appendFieldsBefore(row, tail []byte, field uint16) (_, rest []byte) {
+	end := 0
+	for end < len(tail) {
+		if tag, _ := uvarintAt(tail, end); tag>>3 > uint64(field) {
 			break
 		}
-		_, _, size := protowire.ConsumeField(w.tail)
-		w.row, w.tail = append(w.row, w.tail[:size]...), w.tail[size:]
+		end = endOfField(tail, end)
 	}
-	w.row = binary.AppendUvarint(binary.AppendUvarint(w.row, tag), value)
+	if end == 0 {
+		return row, tail
+	}
+	return append(row, tail[:end]...), tail[end:]
+}
+
+func (s *flatSubject) encodeTail() {
+	rare := s.rare()
+	rare.Retired, rare.Retiring, rare.AwaitsHost, s.flagsInTail = s.Retired, s.Retiring, s.AwaitsHost, s.subjectFlags
+	s.tail = append(s.tail[:0], make([]byte, rare.SizeVT())...)
+	_, err := rare.MarshalToSizedBufferVT(s.tail)
+	must(err)
 }

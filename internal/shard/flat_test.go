@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,7 +60,16 @@ func TestAFlatSubjectEncodesAsItsRow(t *testing.T) {
 		setSome(row.ProtoReflect(), random.IntN(30), random)
 		flat.parse(pb.Encode(row))
 		require.Equal(t, string(pb.Encode(row)), string(flat.appendTo(nil)), "%v", row)
+		numbers := reflect.ValueOf(flat.subjectNumbers)
+		for _, field := range reflect.VisibleFields(numbers.Type()) {
+			if !field.Anonymous {
+				require.True(t, reflect.ValueOf(row).Elem().FieldByName(field.Name).Equal(numbers.FieldByIndex(field.Index)), field.Name)
+			}
+		}
 		row.Opened, flat.Opened = row.Opened+1, flat.Opened+1
+		if random.IntN(4) == 0 {
+			row.Retiring, flat.Retiring = !row.Retiring, !flat.Retiring
+		}
 		if random.IntN(2) == 0 {
 			row.PinnedTo, flat.rare().PinnedTo = row.PinnedTo+"x", flat.rare().PinnedTo+"x"
 		}

@@ -72,6 +72,8 @@ const (
 	contradictionsAreListed rule = 6
 	// A ruling that lapses, or that cancels work which was reported meanwhile, leaves a contradiction.
 	crossedRulingsShow rule = commitment.ShowsCrossedRulings
+	// A shard records whether an id may name an entry that came after its opening.
+	falseOriginsAreNoted rule = 7
 	// A ruling that has no effect stays in the inbox until a step records it.
 	overtakenRulingsAreRecorded rule = 7
 )
@@ -242,4 +244,6 @@ const (
 	rowsAreWrittenBack rule = 5
 	// A row is stored with a checksum.
 	rowsHaveSums rule = 6
+	// The trail takes a subject by the hash that a step has anyway, and not by its row's key.
+	headsAreNotedByHash rule = 7
 )

@@ -3,6 +3,8 @@ package shard
 import (
 	"errors"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
@@ -19,6 +21,9 @@ type head struct {
 	saved listing
 	flatSubject
 }
+
+// newHead is for a reader that has no cache.
+func newHead(name string) *head { return &head{subject: name, hashed: subject.HashOf(name)} }
 
 // head returns a subject's head, which is at position 0 if it does not exist.
 // A machine's is good until the end of the command.
@@ -53,7 +58,7 @@ func (v *view) readHead(h *head) {
 
 // subjectRow returns a head that is only for reading, and lacks the end of the journal.
 func (v *view) subjectRow(subject string) *head {
-	h := &head{subject: subject}
+	h := newHead(subject)
 	if v.heads != nil {
 		if cached := v.heads.cached.get(hashmap.OfString(subject)); cached != nil {
 			h.parse(cached.row.bytes[:cached.row.size])
@@ -74,7 +79,11 @@ func (h *head) listing() listing { return listing{h.Run, h.pending()} }
 func (c *common) save(h *head) {
 	c.heads.encoded = h.appendTo(c.heads.encoded[:0])
 	row, change := c.heads.encoded, relisting{h.saved, h.listing()}
-	c.noteRow(subjectTable.key().last(h.subject), row)
+	if c.follows(headsAreNotedByHash) {
+		c.noteHashed(subjectTable, h.hashed, subject.Hash(xxhash.Sum64(row)))
+	} else {
+		c.noteRow(subjectTable.key().last(h.subject), row)
+	}
 	if h.row.size == 0 && len(row) > 0 {
 		c.put(nameTable.key().last(h.subject), nil)
 	}

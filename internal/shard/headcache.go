@@ -110,7 +110,7 @@ func (hs *heads) recall(subject string, key hashmap.Print) *head {
 func (hs *heads) take(name string, key hashmap.Print) (h *head) {
 	switch {
 	case hs == nil:
-		return &head{subject: name, hashed: subject.HashOf(name)}
+		return newHead(name)
 	case !hs.firstTaken:
 		h, hs.firstTaken = &hs.first, true
 	default:

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
@@ -24,6 +25,20 @@ type laneRequest struct {
 type lanes struct {
 	deferring[lane, laneRequest]
 	row pb.RequestRow
+	// present is the lane of the last step in this batch, which spares that step more hashes.
+	present laneName
+}
+
+type laneName struct {
+	name  string
+	print hashmap.Print
+}
+
+func (ls *lanes) printOf(name string) hashmap.Print {
+	if name == ls.present.name && name != "" {
+		return ls.present.print
+	}
+	return hashmap.OfString(name)
 }
 
 func newLanes(out *rowWriter) *lanes {
@@ -53,7 +68,7 @@ func (v *view) newest(name string) uint64 {
 		row, _ := v.laneRow(name)
 		return row.GetSequence()
 	}
-	key := hashmap.OfString(name)
+	key := v.lanes.printOf(name)
 	switch cached := v.lanes.get(key); {
 	case cached == nil:
 		row, generation := v.laneRow(name)
@@ -66,9 +81,9 @@ func (v *view) newest(name string) uint64 {
 	}
 }
 
-// setLane files a lane's newest request under the present generation. It does not keep the row.
-func (rq *requestStore) setLane(name string, row *pb.RequestRow) {
-	key, now := hashmap.OfString(name), generation(rq.clock)
+// setLane files a lane's newest request under the present generation. It does not keep the row, whose subject has a hash.
+func (rq *requestStore) setLane(name string, of subject.Hash, row *pb.RequestRow) {
+	key, now := rq.lanes.printOf(name), generation(rq.clock)
 	request, _ := rq.lanes.change(key, name, lane{row.Sequence, now})
 	*request = laneRequest{rq.lanes.keepText(row.Subject), row.Digest, row.Position, row.Contested}
 	if !rq.defers() {
@@ -79,5 +94,5 @@ func (rq *requestStore) setLane(name string, row *pb.RequestRow) {
 	if row.Contested {
 		contested = 1
 	}
-	rq.note(requestTable, row.Subject, name, now, row.Sequence, row.Digest, row.Position, contested)
+	rq.noteHashed(requestTable, of, subject.HashOf(name), now, row.Sequence, row.Digest, row.Position, contested)
 }

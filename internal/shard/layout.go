@@ -15,7 +15,7 @@ const (
 	outageTable   table = 'O' // → that clock at the last outage that no server timed
 	rulesTable    table = 'V' // → the newest format of batch that was applied, if above the first
 	trailTable    table = 'J' // → the sum of all writes since format 4
-	upgradedTable table = 'B' // →, if the shard had subjects before format 4
+	upgradedTable table = 'B' // →, if the shard had subjects before format 4; 'o' →, if an id may have a false origin
 	segmentTable  table = 'S' // → the number of the last sealed entry; and ordinal → Segment
 	restoreTable  table = 'F' // → the latest Restoration; 'a' → AbandonedRow; 'k' → the forcings after which keys were claimed again; 'l' → LossRow; 't' → the latest tenures; 'g' → the time up to which missing steps are given up
 

@@ -146,6 +146,7 @@ func Open(tables Reader) (*Machine, error) {
 		m.alarms.tighten()
 		m.retries.findNext()
 		m.commitments.loadShedding(&m.clock)
+		m.commitments.loadFalseOrigins()
 		m.tables = nil
 	})
 	return m, err
@@ -265,6 +266,9 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 	if !fulfilledCommitmentsFold.isIn(earlierRules) && m.follows(fulfilledCommitmentsFold) {
 		m.commitments.beginShedding()
 	}
+	if !falseOriginsAreNoted.isIn(earlierRules) && m.follows(falseOriginsAreNoted) && m.subjectFrom(nameTable.key(), "") != "" {
+		m.commitments.noteFalseOrigins() // Earlier formats kept no track.
+	}
 	if batch.GetRestore() != nil {
 		if m.applied.Restoring = !m.recovery.restore(batch.Restore, earlierRules); m.applied.Restoring {
 			return
@@ -292,6 +296,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 		m.shedSome()
 	}
 	m.heads.endCommand()
+	m.lanes.present = laneName{}
 	m.trim(cacheBytes)
 }
 

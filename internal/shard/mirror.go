@@ -61,6 +61,7 @@ func (r *Mirror) add(commitments []*tesselv1.Commitment, timers []*tesselv1.SetT
 	for _, set := range timers {
 		r.m.schedule.editTimer(d, set.Timer.Name).after = set
 	}
+	d.weighCommitments()
 	r.m.commitments.commit(d)
 	r.m.schedule.commitTimers(d)
 	for _, c := range commitments {
@@ -120,6 +121,7 @@ func (r *Mirror) Step(step *pb.Step, entry *tesselv1.Entry) *pb.Result {
 	}
 	result := r.m.step(step, false)
 	r.m.applied = Applied{}
+	r.m.lanes.present = laneName{}
 	r.m.lanes.trim(0)
 	for _, change := range entry.Commitments {
 		if change.HandlerFailure != "" || len(r.putOff) > 0 {

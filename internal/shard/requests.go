@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 // Request ids are filed under the generation of the shard's clock in which they
@@ -236,13 +237,13 @@ func (rq *requestStore) commitRequest(d *draft) {
 }
 
 func (rq *requestStore) advanceLane(h *head, id *tesselv1.RequestID, digest, position uint64, contested bool) {
-	rq.setLane(id.Name, &pb.RequestRow{Subject: h.subject, Sequence: id.Sequence, Digest: digest, Position: position, Contested: contested})
+	rq.setLane(id.Name, h.hashed, &pb.RequestRow{Subject: h.subject, Sequence: id.Sequence, Digest: digest, Position: position, Contested: contested})
 }
 
 // renewLane keeps a lane for as long as a row that one of its requests has to itself, which is found only by way of it.
 func (rq *requestStore) renewLane(name string) {
 	if row, filed := rq.laneRow(name); row != nil && filed != generation(rq.clock) {
-		rq.setLane(name, row)
+		rq.setLane(name, subject.HashOf(row.Subject), row)
 	}
 }
 

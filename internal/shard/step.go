@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -39,6 +38,10 @@ type draft struct {
 	taken           *tesselv1.InboxItem
 	request         memory
 	commitments     edits[commitment.Record]
+	// moreUnsettled is what those add to the subject's unsettled commitments.
+	moreUnsettled usage
+	// onlyRecords is as the function.
+	onlyRecords bool
 	// changed is as in preparedStep.
 	changed hashmap.Print
 	room    *recordRoom
@@ -91,13 +94,19 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 			d.rebooted = h.Run
 		}
 	}
-	m.recovery.takeUpOrStale(d)
+	if m.lanes.present = step.lane; m.unmarked(h) {
+		m.recovery.takeUpOrStale(d)
+	}
 	if denied := m.check(d); denied != nil {
 		return denied
 	}
 	m.commit(d, link)
-	m.runs.grantLease(entry.Run)
-	m.runs.extendLease(entry.Run, step.LeaseMs)
+	if m.runs.grantLease(entry.Run); step.LeaseMs > 0 {
+		m.runs.extendLease(entry.Run, step.LeaseMs)
+	}
+	if entry.Begin == nil && h.InboxItems == 0 && !h.Retiring {
+		return nil
+	}
 	result := m.accept(h, entry)
 	m.retireIfDecided(d)
 	return result
@@ -144,34 +153,42 @@ func (m *Machine) overtakesCancel(h *head, entry *tesselv1.Entry) bool {
 }
 
 func (m *Machine) check(d *draft) *pb.Result {
-	if refused := m.draftTake(d); refused != nil {
-		return refuse(refused)
+	if d.entry.Takes != 0 {
+		if refused := m.draftTake(d); refused != nil {
+			return refuse(refused)
+		}
 	}
-	if duplicate := m.requests.draftRequest(d); duplicate != nil {
-		return duplicate
+	if d.entry.Request != nil {
+		if duplicate := m.requests.draftRequest(d); duplicate != nil {
+			return duplicate
+		}
 	}
 	if changesLabels(d.entry) {
 		if refused := m.checkLabels(d); refused != nil {
 			return refuse(refused)
 		}
 	}
-	if onlyRecords(d.entry) {
+	if d.onlyRecords = onlyRecords(d.entry); d.onlyRecords {
 		return nil
 	}
 	if refused := m.commitments.draft(d); refused != nil {
 		return refuse(refused)
 	}
-	if refused := m.schedule.draftTimers(d); refused != nil {
-		return refuse(refused)
+	if d.taken != nil || d.entry.Cause != nil || d.entry.Timers != nil {
+		if refused := m.schedule.draftTimers(d); refused != nil {
+			return refuse(refused)
+		}
 	}
-	m.outboxes.draftMessages(d)
+	if d.entry.Messages != nil {
+		m.outboxes.draftMessages(d)
+	}
 	if d.stale {
 		if denied := m.recovery.checkStale(d); denied != nil {
 			return denied
 		}
 		m.recovery.echoStale(d)
 	}
-	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), m.outboxes.checkOutboxRoom(d), m.checkRetirement(d))
+	refused := m.checkDrafted(d)
 	if refused == nil && (d.taken != nil || d.entry.Retires != nil || d.entry.OvertakenRulings != nil) {
 		if denied := m.checkOvertaken(d); denied != nil {
 			return denied
@@ -181,6 +198,26 @@ func (m *Machine) check(d *draft) *pb.Result {
 		return d.holdBack()
 	}
 	return refuse(refused)
+}
+
+// checkDrafted asks each rule only about a step that it concerns.
+func (m *Machine) checkDrafted(d *draft) (refused *tesselv1.Refusal) {
+	if d.mayFollowEcho() {
+		refused = d.checkEcho()
+	}
+	if refused == nil && (d.moreUnsettled.items > 0 || d.moreUnsettled.bytes > 0) {
+		refused = d.checkUnsettledRoom()
+	}
+	if refused == nil && len(d.timers.list) > 0 {
+		refused = d.checkTimerRoom()
+	}
+	if refused == nil && len(d.parcels) > 0 {
+		refused = m.outboxes.checkOutboxRoom(d)
+	}
+	if refused == nil && d.entry.Retires != nil {
+		refused = m.checkRetirement(d)
+	}
+	return refused
 }
 
 // onlyRecords reports whether an entry leaves its subject's row as it is.
@@ -193,16 +230,22 @@ func (m *Machine) commit(d *draft, link Link) {
 	m.appendLink(h.subject, link)
 	h.position, h.hash = link.Position, link.Hash
 	m.applied.Appended = append(m.applied.Appended, h.subject)
-	m.recovery.noteCut(d)
-	m.recovery.noteUnproven(d)
-	m.requests.commitRequest(d)
+	if m.forcings > h.Forcings {
+		m.recovery.noteCut(d)
+	}
+	if m.unproven {
+		m.recovery.noteUnproven(d)
+	}
+	if entry.Request != nil {
+		m.requests.commitRequest(d)
+	}
 	if entry.NewForm {
 		m.noteForms(h.subject, entry)
 	}
 	if changesLabels(entry) {
 		m.commitLabels(h.subject, entry)
 	}
-	if onlyRecords(entry) {
+	if d.onlyRecords {
 		m.heads.keep(h)
 		return
 	}
@@ -212,14 +255,26 @@ func (m *Machine) commit(d *draft, link Link) {
 		m.noteRefusedMessage(d)
 	}
 	m.commitments.commit(d)
-	m.commitments.keepDroppedAnswer(d)
-	m.commitments.noteTakenAgreement(d)
-	m.noteStepsEcho(d)
-	m.commitEchoEnding(d)
-	m.schedule.commitTimers(d)
-	m.outboxes.commitGrant(d)
-	m.recovery.noteEra(h, entry)
-	m.outboxes.commitParcels(d)
+	if d.taken != nil {
+		m.commitments.keepDroppedAnswer(d)
+		m.commitments.noteTakenAgreement(d)
+	}
+	if entry.EchoMs > 0 || entry.EndsEcho != nil {
+		m.noteStepsEcho(d)
+		m.commitEchoEnding(d)
+	}
+	if len(d.timers.list) > 0 {
+		m.schedule.commitTimers(d)
+	}
+	if d.granted != "" {
+		m.outboxes.commitGrant(d)
+	}
+	if entry.Begin != nil {
+		m.recovery.noteEra(h, entry)
+	}
+	if len(d.parcels) > 0 {
+		m.outboxes.commitParcels(d)
+	}
 	// After the commitments, since a reboot changes the rows that were drafted.
 	if entry.Begin != nil {
 		m.recovery.endStaleChain(d)

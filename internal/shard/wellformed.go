@@ -44,9 +44,14 @@ func checkRun(id uint64) *tesselv1.Refusal {
 
 func checkSize(what string, size, limit int) *tesselv1.Refusal {
 	if size > limit {
-		return refusal.New(refusal.TooLarge, "%s has %d bytes; the limit is %d", what, size, limit)
+		return tooLarge(what, size, limit)
 	}
 	return nil
+}
+
+// tooLarge is apart so that checkSize is inlined.
+func tooLarge(what string, size, limit int) *tesselv1.Refusal {
+	return refusal.New(refusal.TooLarge, "%s has %d bytes; the limit is %d", what, size, limit)
 }
 
 // checkText is small enough to be inlined, since most of an entry's texts are empty.
@@ -58,13 +63,26 @@ func checkText(what, text string, limit int) *tesselv1.Refusal {
 }
 
 func checkGivenText(what, text string, limit int) *tesselv1.Refusal {
-	if !utf8.ValidString(text) {
+	if !subject.IsPrintableASCII(text) && !utf8.ValidString(text) {
 		return invalid("%s is not UTF-8", what)
 	}
 	return checkSize(what, len(text), limit)
 }
 
-func checkName(what, name string) *tesselv1.Refusal { return checkText(what, name, limits.NameBytes) }
+// either is cmp.Or for two. That puts its arguments in memory, which costs more than most checks.
+func either(first, second *tesselv1.Refusal) *tesselv1.Refusal {
+	if first != nil {
+		return first
+	}
+	return second
+}
+
+func checkName(what, name string) *tesselv1.Refusal {
+	if name == "" {
+		return nil
+	}
+	return checkGivenText(what, name, limits.NameBytes)
+}
 
 func checkReason(reason string) *tesselv1.Refusal {
 	return checkText("a reason", reason, limits.ReasonBytes)
@@ -72,20 +90,19 @@ func checkReason(reason string) *tesselv1.Refusal {
 
 // checkID checks a name that becomes part of a row's key.
 func checkID(what, id string) *tesselv1.Refusal {
-	if id == "" {
+	switch {
+	case id == "":
 		return invalid("%s is missing", what)
+	case len(id) <= limits.NameBytes && subject.IsPrintableASCII(id):
+		return nil
 	}
-	err := subject.CheckText(what, id)
-	if err == nil {
-		return checkSize(what, len(id), limits.NameBytes)
-	}
-	return cmp.Or(checkName(what, id), asInvalid(err))
+	return cmp.Or(checkName(what, id), asInvalid(subject.CheckText(what, id)))
 }
 
 func checkCommitmentID(id string) *tesselv1.Refusal { return checkID("the commitment id", id) }
 
 func checkTime(at *timestamppb.Timestamp) *tesselv1.Refusal {
-	if at == nil {
+	if at == nil || uint64(at.Seconds) < 1<<37 && uint32(at.Nanos) < 1e9 { // That is from 1970 to past 6000.
 		return nil
 	}
 	return asInvalid(at.CheckValid())
@@ -99,7 +116,10 @@ func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 	if e.Position == 0 || e.Epoch == 0 {
 		return invalid("an entry needs a position and an epoch")
 	}
-	refused := cmp.Or(checkRun(e.Run), checkTime(e.Time), checkHandled(e.Request))
+	refused := either(checkRun(e.Run), checkTime(e.Time))
+	if e.Request != nil {
+		refused = either(refused, checkHandled(e.Request))
+	}
 	if e.Begin != nil {
 		refused = cmp.Or(refused, asInvalid(subject.CheckLabel("host", e.Begin.Host.GetName())), checkReason(e.Begin.Takeover))
 	}
@@ -125,10 +145,15 @@ func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 		}
 	}
 	for _, event := range e.Events {
-		refused = cmp.Or(refused, checkName("an event's type", event.Type))
+		refused = either(refused, checkName("an event's type", event.Type))
 	}
-	for _, change := range e.Commitments {
-		refused = cmp.Or(refused, checkCommitmentID(change.Id), a.checkChange(change), checkReason(change.HandlerFailure), checkName("who asked", change.By))
+	for i, change := range e.Commitments {
+		if i == 0 || change.Id != e.Commitments[i-1].Id {
+			refused = either(refused, checkCommitmentID(change.Id))
+		}
+		if refused = either(refused, a.checkChange(change)); change.HandlerFailure != "" || change.By != "" {
+			refused = cmp.Or(refused, checkReason(change.HandlerFailure), checkName("who asked", change.By))
+		}
 	}
 	for _, message := range e.Messages {
 		refused = cmp.Or(refused, checkSubject(message.To), checkCommand(message.Command, message.Data))
@@ -140,7 +165,7 @@ func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 }
 
 func checkHandled(h *tesselv1.Handled) *tesselv1.Refusal {
-	refused := cmp.Or(checkName("the request id", h.GetId().GetName()), checkName("a command's name", h.GetCommand()))
+	refused := either(checkName("the request id", h.GetId().GetName()), checkName("a command's name", h.GetCommand()))
 	if final := h.GetRefusal(); final != nil {
 		refused = cmp.Or(refused, checkName("a refusal's code", final.Code), checkReason(final.Reason))
 	}
@@ -169,7 +194,7 @@ func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refu
 	if !a.follows(actionsMayBeLong) {
 		change.Token, change.ReportWithinMs = nil, 0
 	}
-	if refused := cmp.Or(checkText("a failure", change.Failure, limits.FailureBytes), checkText("a system", change.System, limits.LabelBytes)); refused != nil {
+	if refused := either(checkText("a failure", change.Failure, limits.FailureBytes), checkText("a system", change.System, limits.LabelBytes)); refused != nil {
 		return refused
 	}
 	switch c := change.Change.(type) {
@@ -212,9 +237,9 @@ func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refu
 }
 
 func (a *applying) checkPromise(p *tesselv1.Promise) *tesselv1.Refusal {
-	refused := cmp.Or(checkName("an action's name", p.Action), checkTime(p.Deadline))
+	refused := either(checkName("an action's name", p.Action), checkTime(p.Deadline))
 	if a.follows(destinationsAreNames) {
-		refused = cmp.Or(refused, checkName("a destination", p.Destination))
+		refused = either(refused, checkName("a destination", p.Destination))
 	}
 	if commitment.HasTerms(p) && a.follows(startsHaveTerms) {
 		if wrong := commitment.CheckTerms(p); wrong != "" {
@@ -235,5 +260,5 @@ func checkSettlement(s *tesselv1.Settlement) *tesselv1.Refusal {
 	case s.Basis == tesselv1.Basis_UNSTARTED && s.State != tesselv1.CommitmentState_CANCELLED:
 		return invalid("an action that never started cannot be fulfilled")
 	}
-	return cmp.Or(checkName("who settled it", s.By), checkReason(s.Reason), checkSize("a settlement's data", len(s.Data), limits.RequestBytes))
+	return either(either(checkName("who settled it", s.By), checkReason(s.Reason)), checkSize("a settlement's data", len(s.Data), limits.RequestBytes))
 }

@@ -59,6 +59,9 @@ type preparedStep struct {
 	print     hashmap.Print
 	// changed is the print of the first commitment that it changes, or zero.
 	changed hashmap.Print
+	// changesHeld says that the change is no opening, so that a record may be in memory.
+	changesHeld bool
+	lane        laneName
 }
 
 func (s *preparedStep) hashable() bool        { return len(s.PreviousHash) == len(s.hash) }
@@ -100,7 +103,7 @@ func (m *Machine) decodeAhead(commands [][]byte) []decoded {
 
 // prefetchRecords starts to fetch the commitment and the claim that a step needs, and at depth 1 what those point to.
 func (m *Machine) prefetchRecords(s *preparedStep, depth int) {
-	if s.changed != (hashmap.Print{}) {
+	if s.changesHeld {
 		m.commitments.open.prefetch(s.changed, depth)
 	}
 	if s.GetGranted() != "" {
@@ -147,13 +150,14 @@ func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *inplace.Entry
 	case id.Sequence == 0:
 		m.out.Expect(m.lend(requestTable.key().request(generation(m.clock), step.Subject, 0, id.Name)))
 	default:
-		m.lanes.rows.Expect(hashmap.OfString(id.Name))
+		s.lane = laneName{id.Name, hashmap.OfString(id.Name)}
+		m.lanes.rows.Expect(s.lane.print)
 	}
 	if changes := s.entry.Commitments; len(changes) > 0 {
 		if step.Granted != "" || changes[0].GetOpen().GetKey() != "" {
 			m.outboxes.claims.bySubject.Expect(s.print)
 		}
-		s.changed = m.commitments.expect(s, changes[0])
+		s.changed, s.changesHeld = m.commitments.expect(s, changes[0]), changes[0].GetOpen() == nil
 	}
 }
 

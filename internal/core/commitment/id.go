@@ -2,9 +2,7 @@ package commitment
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"strconv"
-	"strings"
 
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
@@ -23,10 +21,17 @@ type Origin struct {
 type SubjectTag [8]byte
 
 // TagOf uses the bits that do not choose the subject's shard.
-func TagOf(owner string) (tag SubjectTag) {
-	var low [len(tag) / 2]byte
-	binary.BigEndian.PutUint32(low[:], uint32(subject.HashOf(owner)))
-	hex.Encode(tag[:], low[:])
+func TagOf(owner string) SubjectTag { return TagOfHash(subject.HashOf(owner)) }
+
+// TagOfHash is TagOf for a subject's hash: its low half, in hexadecimal.
+func TagOfHash(owner subject.Hash) (tag SubjectTag) {
+	const each = 0x0101010101010101
+	digits := uint64(uint32(owner))
+	digits = (digits | digits<<16) & 0x0000ffff0000ffff
+	digits = (digits | digits<<8) & 0x00ff00ff00ff00ff
+	digits = (digits | digits<<4) & (0x0f * each)
+	letters := (digits + 6*each) >> 4 & each
+	binary.BigEndian.PutUint64(tag[:], digits+'0'*each+letters*('a'-'0'-10))
 	return tag
 }
 
@@ -39,16 +44,20 @@ func WithOrigin(unique, owner string, position uint64) string {
 
 // OriginOf returns the zero Origin for an id that has none.
 func OriginOf(id string) (origin Origin) {
-	end := strings.LastIndexByte(id, '-')
-	start := end - len(origin.Tag)
-	if start < 1 || id[start-1] != '-' {
+	end, scale := len(id)-1, uint64(1)
+	for ; end >= 0 && id[end]-'0' <= 9; end, scale = end-1, scale*10 {
+		origin.Position += uint64(id[end]-'0') * scale
+	}
+	start, digits := end-len(origin.Tag), len(id)-1-end
+	if digits == 0 || start < 1 || id[end] != '-' || id[start-1] != '-' {
 		return Origin{}
 	}
-	position, err := strconv.ParseUint(id[end+1:], 10, 64)
-	if err != nil {
-		return Origin{}
+	if digits >= 20 {
+		if _, err := strconv.ParseUint(id[end+1:], 10, 64); err != nil {
+			return Origin{}
+		}
 	}
-	return Origin{SubjectTag([]byte(id[start:end])), position}
+	return Origin{SubjectTag([]byte(id[start:end])), origin.Position}
 }
 
 // IsIn reports whether an origin may be in a subject's journal.

@@ -1,6 +1,8 @@
 package inplace
 
 import (
+	"encoding/binary"
+
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -16,59 +18,57 @@ type changeParts struct {
 	promise    Promise
 }
 
-func (p *changeParts) decode(encoded []byte) error {
-	c, change := cursor{data: encoded}, &p.change
+func (p *changeParts) decode(s string) (err error) {
+	change := &p.change
 	*change = tesselv1.CommitmentChange{}
-	if c.sees(1<<3 | sized) {
-		change.Id = c.text()
+	// Encoders write a oneof last.
+	if change.Id, s = text(s, 1); len(s) > 0 && s[0] >= 0x80 {
+		s = decodeCall(change, s)
 	}
-	decodeCall(&c, change) // Encoders write a oneof last.
-	if err := p.decodeTransition(&c); err != nil {
+	switch {
+	case s == string([]byte{4<<3 | varintType, 1}):
+		p.release.Release, change.Change, s = true, &p.release, ""
+	case s == string([]byte{3<<3 | varintType, 1}):
+		p.grant.KeyGranted, change.Change, s = true, &p.grant, ""
+	case has(s, 2):
+		if part, rest, sound := message(s); sound {
+			p.open.Open, change.Change, s, err = &p.promise.promise, &p.open, rest, p.promise.decode(part)
+		}
+	case has(s, 7):
+		if part, rest, sound := message(s); sound {
+			p.settle.Settle, change.Change, s, err = &p.settlement, &p.settle, rest, decodeSettlement(&p.settlement, part)
+		}
+	}
+	if s == "" || err != nil {
 		return err
 	}
-	return finish(&c, change)
+	return change.UnmarshalVTUnsafe(bytesOf(s))
 }
 
-// decodeCall takes what an opening or a release says of its call.
-func decodeCall(c *cursor, change *tesselv1.CommitmentChange) {
-	if c.done() || c.data[c.at] < 0x80 {
-		return
-	}
-	if c.sees(19<<3 | varint) {
-		change.ReportWithinMs = uint32(c.varint())
-	}
-	if c.sees(75<<3 | varint) {
-		change.KeySpelling = uint32(c.varint())
-	}
-	if c.sees(76<<3 | fixed64) {
-		change.SentTo = c.fixed64()
-	}
-	if c.sees(77<<3 | sized) {
-		change.System = c.text()
-	}
-	if c.sees(78<<3 | varint) {
-		change.FirstCallUnixMs = int64(c.varint())
-	}
-}
-
-func (p *changeParts) decodeTransition(c *cursor) (err error) {
-	switch change := &p.change; {
-	case c.sees(2<<3 | sized):
-		if part := c.bytes(); part != nil {
-			change.Change = &p.open
-			p.open.Open, err = p.promise.Decode(part)
+// decodeCall takes what an opening or a release says of its call. Those fields have tags of two bytes.
+func decodeCall(change *tesselv1.CommitmentChange, s string) string {
+	for len(s) > 2 && s[0] >= 0x80 && s[1] < 0x80 {
+		n, size := binary.Uvarint(bytesOf(s[2:]))
+		switch tag := uint(s[0]&0x7f) | uint(s[1])<<7; {
+		case tag == 76<<3|uint(fixed64Type) && len(s) >= 10:
+			change.SentTo, size = binary.LittleEndian.Uint64([]byte(s[2:10])), 8
+		case size <= 0:
+			return s
+		case tag == 19<<3|uint(varintType):
+			change.ReportWithinMs = uint32(n)
+		case tag == 75<<3|uint(varintType):
+			change.KeySpelling = uint32(n)
+		case tag == 77<<3|uint(bytesType) && n <= uint64(len(s)-2-size):
+			change.System = s[2+size:][:n]
+			size += int(n)
+		case tag == 78<<3|uint(varintType):
+			change.FirstCallUnixMs = int64(n)
+		default:
+			return s
 		}
-	case c.sees(3<<3 | varint):
-		p.grant.KeyGranted, change.Change = c.varint() != 0, &p.grant
-	case c.sees(4<<3 | varint):
-		p.release.Release, change.Change = c.varint() != 0, &p.release
-	case c.sees(7<<3 | sized):
-		if part := c.bytes(); part != nil {
-			p.settle.Settle, change.Change = &p.settlement, &p.settle
-			err = decodeSettlement(&p.settlement, part)
-		}
+		s = s[2+size:]
 	}
-	return err
+	return s
 }
 
 // Promise is memory that one promise after another is decoded into.
@@ -78,43 +78,42 @@ type Promise struct {
 }
 
 // Decode returns a promise that points into its encoding, and is good until the next.
-func (d *Promise) Decode(encoded []byte) (_ *tesselv1.Promise, err error) {
-	c, p := cursor{data: encoded}, &d.promise
-	*p = tesselv1.Promise{}
-	if c.sees(1<<3 | sized) {
-		p.Action = c.text()
-	}
-	if c.sees(2<<3 | varint) {
-		p.Version = uint32(c.varint())
-	}
-	if c.sees(3<<3 | sized) {
-		p.Data = c.bytes()
-	}
-	if c.sees(4<<3 | sized) {
-		p.Key = c.text()
-	}
-	if part := c.message(5<<3 | sized); part != nil {
-		if p.Deadline, err = decodeTime(&d.deadline, part); err != nil {
-			return p, err
-		}
-	}
-	if c.sees(6<<3 | varint) {
-		p.Repeat = tesselv1.Repeat(c.varint())
-	}
-	if c.sees(9<<3 | sized) {
-		p.Destination = c.text()
-	}
-	return p, finish(&c, p)
+func (d *Promise) Decode(encoded []byte) (*tesselv1.Promise, error) {
+	return &d.promise, d.decode(textOf(encoded))
 }
 
-func decodeSettlement(s *tesselv1.Settlement, encoded []byte) error {
-	c := cursor{data: encoded}
-	*s = tesselv1.Settlement{}
-	if c.sees(1<<3 | varint) {
-		s.State = tesselv1.CommitmentState(c.varint())
+func (d *Promise) decode(s string) error {
+	p := &d.promise
+	*p = tesselv1.Promise{}
+	p.Action, s = text(s, 1)
+	version, s := varint(s, 2)
+	p.Version = uint32(version)
+	if p.Data, s = data(s, 3); s == "" {
+		return nil
 	}
-	if c.sees(2<<3 | varint) {
-		s.Basis = tesselv1.Basis(c.varint())
+	p.Key, s = text(s, 4)
+	if deadline, rest := text(s, 5); len(rest) < len(s) {
+		p.Deadline, s = &d.deadline, rest
+		if err := decodeTime(p.Deadline, deadline); err != nil {
+			return err
+		}
 	}
-	return finish(&c, s)
+	repeat, s := varint(s, 6)
+	p.Repeat = tesselv1.Repeat(repeat)
+	if p.Destination, s = text(s, 9); s == "" {
+		return nil
+	}
+	return p.UnmarshalVTUnsafe(bytesOf(s))
+}
+
+func decodeSettlement(ending *tesselv1.Settlement, s string) error {
+	state, s := varint(s, 1)
+	basis, s := varint(s, 2)
+	*ending = tesselv1.Settlement{}
+	ending.State, ending.Basis = tesselv1.CommitmentState(state), tesselv1.Basis(basis)
+	ending.By, s = text(s, 3)
+	if ending.Data, s = data(s, 5); s == "" {
+		return nil
+	}
+	return ending.UnmarshalVTUnsafe(bytesOf(s))
 }

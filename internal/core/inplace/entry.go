@@ -21,151 +21,105 @@ type Entry struct {
 	timers   list[tesselv1.Timer, timerParts]
 }
 
-// Decode returns an entry that points into its encoding, and is good until the next.
-func (d *Entry) Decode(encoded []byte) (*tesselv1.Entry, error) {
-	c, e := cursor{data: encoded}, &d.entry
-	*e = tesselv1.Entry{}
-	if c.sees(1<<3 | varint) {
-		e.Position = c.varint()
-	}
-	if c.sees(2<<3 | varint) {
-		e.Epoch = c.varint()
-	}
-	if c.sees(3<<3 | fixed64) {
-		e.Run = c.fixed64()
-	}
-	if err := d.decodeParts(&c); err != nil {
-		return e, err
-	}
-	return e, finish(&c, e)
-}
-
 // Last is what Decode last returned.
 func (d *Entry) Last() *tesselv1.Entry { return &d.entry }
 
-func (d *Entry) decodeParts(c *cursor) (err error) {
-	e := &d.entry
-	if part := c.message(4<<3 | sized); part != nil {
-		if e.Time, err = decodeTime(&d.time, part); err != nil {
-			return err
+// Decode returns an entry that points into its encoding, and is good until the next.
+func (d *Entry) Decode(encoded []byte) (_ *tesselv1.Entry, err error) {
+	s, e := textOf(encoded), &d.entry
+	*e = tesselv1.Entry{}
+	e.Position, s = varint(s, 1)
+	e.Epoch, s = varint(s, 2)
+	e.Run, s = fixed64(s, 3)
+	// The parts that are messages come in any number, and mostly in this order. One that cannot be taken here ends the loop.
+	for len(s) > 0 && s[0]&7 == bytesType && s[0] < 0x80 {
+		part, rest, sound := message(s)
+		if !sound {
+			break
+		}
+		switch field := s[0] >> 3; {
+		case field == 4 && e.Time == nil:
+			e.Time, err = &d.time, decodeTime(&d.time, part)
+		case field == 6 && e.Request == nil:
+			err = d.decodeHandled(part)
+		case field == 7:
+			event := d.events.next(&e.Events)
+			e.Events, err = append(e.Events, event), decodeEvent(event, part)
+		case field == 8:
+			parts := d.changes.next(&e.Commitments)
+			e.Commitments, err = append(e.Commitments, &parts.change), parts.decode(part)
+		default:
+			err = d.decodeOther(field, part, s[:len(s)-len(rest)])
+		}
+		if s = rest; err != nil {
+			return e, err
+		}
+		if len(s) > 0 && s[0] == 11<<3|varintType && e.Takes == 0 {
+			e.Takes, s = varint(s, 11)
 		}
 	}
-	if part := c.message(5<<3 | sized); part != nil {
-		e.Begin = new(tesselv1.Begin)
-		if err := e.Begin.UnmarshalVTUnsafe(part); err != nil {
-			return err
-		}
+	if s == "" {
+		return e, nil
 	}
-	if part := c.message(6<<3 | sized); part != nil {
-		if err := d.decodeHandled(part); err != nil {
-			return err
-		}
-	}
-	for part := c.message(7<<3 | sized); part != nil; part = c.message(7<<3 | sized) {
-		event := d.events.next(&e.Events)
-		e.Events = append(e.Events, event)
-		if err := decodeEvent(event, part); err != nil {
-			return err
-		}
-	}
-	for part := c.message(8<<3 | sized); part != nil; part = c.message(8<<3 | sized) {
-		parts := d.changes.next(&e.Commitments)
-		e.Commitments = append(e.Commitments, &parts.change)
-		if err := parts.decode(part); err != nil {
-			return err
-		}
-	}
-	if c.done() {
-		return nil
-	}
-	return d.decodeMail(c)
+	return e, e.UnmarshalVTUnsafe(bytesOf(s))
 }
 
-// decodeMail takes the fields of a step that sends or handles messages and timers.
-func (d *Entry) decodeMail(c *cursor) error {
-	e := &d.entry
-	for part := c.message(9<<3 | sized); part != nil; part = c.message(9<<3 | sized) {
-		message := d.messages.next(&e.Messages)
-		*message, e.Messages = tesselv1.Message{}, append(e.Messages, message)
-		if err := message.UnmarshalVTUnsafe(part); err != nil {
-			return err
-		}
-	}
-	for part := c.message(10<<3 | sized); part != nil; part = c.message(10<<3 | sized) {
+// decodeOther takes a part, which is the value of a whole field.
+func (d *Entry) decodeOther(field byte, part, whole string) error {
+	switch e := &d.entry; {
+	case field == 9:
+		sent := d.messages.next(&e.Messages)
+		*sent, e.Messages = tesselv1.Message{}, append(e.Messages, sent)
+		return sent.UnmarshalVTUnsafe(bytesOf(part))
+	case field == 10:
 		parts := d.timers.next(&e.Timers)
 		e.Timers = append(e.Timers, &parts.timer)
-		if err := parts.decode(part); err != nil {
-			return err
-		}
-	}
-	if c.sees(11<<3 | varint) {
-		e.Takes = c.varint()
-	}
-	if part := c.message(13<<3 | sized); part != nil {
+		return parts.decode(part)
+	case field == 13 && e.Cause == nil:
 		d.cause, e.Cause = tesselv1.Cause{}, &d.cause
-		return d.cause.UnmarshalVTUnsafe(part)
 	}
-	return nil
+	return d.entry.UnmarshalVTUnsafe(bytesOf(whole))
 }
 
-func decodeTime(t *timestamppb.Timestamp, encoded []byte) (*timestamppb.Timestamp, error) {
-	c := cursor{data: encoded}
+func decodeTime(t *timestamppb.Timestamp, s string) error {
+	seconds, s := varint(s, 1)
+	nanos, s := varint(s, 2)
 	*t = timestamppb.Timestamp{}
-	if c.sees(1<<3 | varint) {
-		t.Seconds = int64(c.varint())
+	if t.Seconds, t.Nanos = int64(seconds), int32(nanos); s == "" {
+		return nil
 	}
-	if c.sees(2<<3 | varint) {
-		t.Nanos = int32(c.varint())
-	}
-	return t, finish(&c, (*vttime.Timestamp)(t))
+	return (*vttime.Timestamp)(t).UnmarshalVTUnsafe(bytesOf(s))
 }
 
-func (d *Entry) decodeHandled(encoded []byte) error {
-	c, h := cursor{data: encoded}, &d.handled
+func (d *Entry) decodeHandled(s string) error {
+	h := &d.handled
 	*h, d.entry.Request = tesselv1.Handled{}, h
-	if part := c.message(1<<3 | sized); part != nil {
-		h.Id = &d.id
-		if err := decodeRequestID(h.Id, part); err != nil {
-			return err
+	if id, rest := text(s, 1); len(rest) < len(s) {
+		d.id, h.Id, s = tesselv1.RequestID{}, &d.id, rest
+		d.id.Name, id = text(id, 1)
+		if d.id.Sequence, id = varint(id, 2); id != "" {
+			if err := d.id.UnmarshalVTUnsafe(bytesOf(id)); err != nil {
+				return err
+			}
 		}
 	}
-	if c.sees(2<<3 | fixed64) {
-		h.Digest = c.fixed64()
+	h.Digest, s = fixed64(s, 2)
+	h.Command, s = text(s, 3)
+	if h.Data, s = data(s, 4); s == "" {
+		return nil
 	}
-	if c.sees(3<<3 | sized) {
-		h.Command = c.text()
-	}
-	if c.sees(4<<3 | sized) {
-		h.Data = c.bytes()
-	}
-	return finish(&c, h)
+	return h.UnmarshalVTUnsafe(bytesOf(s))
 }
 
-func decodeRequestID(id *tesselv1.RequestID, encoded []byte) error {
-	c := cursor{data: encoded}
-	*id = tesselv1.RequestID{}
-	if c.sees(1<<3 | sized) {
-		id.Name = c.text()
-	}
-	if c.sees(2<<3 | varint) {
-		id.Sequence = c.varint()
-	}
-	return finish(&c, id)
-}
-
-func decodeEvent(e *tesselv1.Event, encoded []byte) error {
-	c := cursor{data: encoded}
+func decodeEvent(e *tesselv1.Event, s string) error {
 	*e = tesselv1.Event{}
-	if c.sees(1<<3 | sized) {
-		e.Type = c.text()
+	e.Type, s = text(s, 1)
+	version, s := varint(s, 2)
+	e.Version = uint32(version)
+	if e.Data, s = data(s, 3); s == "" {
+		return nil
 	}
-	if c.sees(2<<3 | varint) {
-		e.Version = uint32(c.varint())
-	}
-	if c.sees(3<<3 | sized) {
-		e.Data = c.bytes()
-	}
-	return finish(&c, e)
+	return e.UnmarshalVTUnsafe(bytesOf(s))
 }
 
 type timerParts struct {
@@ -173,16 +127,12 @@ type timerParts struct {
 	due   timestamppb.Timestamp
 }
 
-func (p *timerParts) decode(encoded []byte) (err error) {
-	c, t := cursor{data: encoded}, &p.timer
+func (p *timerParts) decode(s string) error {
+	t := &p.timer
 	*t = tesselv1.Timer{}
-	if c.sees(1<<3 | sized) {
-		t.Name = c.text()
+	t.Name, s = text(s, 1)
+	if has(s, 2) {
+		p.due, t.Due = timestamppb.Timestamp{}, &p.due
 	}
-	if part := c.message(2<<3 | sized); part != nil {
-		if t.Due, err = decodeTime(&p.due, part); err != nil {
-			return err
-		}
-	}
-	return finish(&c, t)
+	return t.UnmarshalVTUnsafe(bytesOf(s))
 }

@@ -7,26 +7,20 @@ type Step struct{ step pb.Step }
 
 // Decode returns nil unless a command is a sound step, and has nothing else. The step points into the command, and is good until the next.
 func (d *Step) Decode(command []byte) *pb.Step {
-	outer := cursor{data: command}
-	c := cursor{data: outer.message(stepTag)}
-	if c.data == nil || !outer.done() {
+	if !has(textOf(command), 1) {
 		return nil
 	}
-	s := &d.step
-	*s = pb.Step{}
-	if c.sees(1<<3 | sized) {
-		s.Subject = c.text()
-	}
-	if c.sees(2<<3 | sized) {
-		s.PreviousHash = c.bytes()
-	}
-	if c.sees(3<<3 | sized) {
-		s.Entry = c.bytes()
-	}
-	if finish(&c, s) != nil {
+	s, after, sound := message(textOf(command))
+	if !sound || after != "" {
 		return nil
 	}
-	return s
+	step := &d.step
+	*step = pb.Step{}
+	step.Subject, s = text(s, 1)
+	previous, s := text(s, 2)
+	step.PreviousHash = bytesOf(previous)
+	if step.Entry, s = data(s, 3); s != "" && step.UnmarshalVTUnsafe(bytesOf(s)) != nil {
+		return nil
+	}
+	return step
 }
-
-const stepTag = 1<<3 | sized

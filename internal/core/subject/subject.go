@@ -54,14 +54,20 @@ type byteSet [256]bool
 
 var labelBytes = spans("az", "AZ", "09", "--", "__", "..")
 
-// isPrintableASCII finds the usual text, which needs no decoding, eight bytes at a time.
-func isPrintableASCII(text string) bool {
+// IsPrintableASCII finds the usual text, which needs no decoding, eight bytes at a time.
+func IsPrintableASCII(text string) bool {
 	const each = 0x0101010101010101
-	for ; len(text) >= 8; text = text[8:] {
-		// A byte gets its top bit from the subtraction if it is below a space or is 0xff, and from the addition if it is any other above '~'.
-		if word := binary.LittleEndian.Uint64([]byte(text[:8])); ((word-' '*each)|(word+each))&(0x80*each) != 0 {
-			return false
+	// A byte gets its top bit from the subtraction if it is below a space or is 0xff, and from the addition if it is any other above '~'.
+	odd := func(word uint64) uint64 { return ((word - ' '*each) | (word + each)) & (0x80 * each) }
+	switch size := len(text); {
+	case size >= 8:
+		found := odd(binary.LittleEndian.Uint64([]byte(text[size-8:])))
+		for ; len(text) > 8; text = text[8:] {
+			found |= odd(binary.LittleEndian.Uint64([]byte(text[:8])))
 		}
+		return found == 0
+	case size >= 4:
+		return odd(uint64(binary.LittleEndian.Uint32([]byte(text[:4])))<<32|uint64(binary.LittleEndian.Uint32([]byte(text[size-4:])))) == 0
 	}
 	for i := range len(text) {
 		if text[i] < ' ' || text[i] > '~' {
@@ -101,7 +107,7 @@ func CheckName(what, name string) error {
 // CheckText checks free-form text that identifies something. Stored keys rely
 // on it to hold no zero byte.
 func CheckText(what, text string) error {
-	if !isPrintableASCII(text) && (!utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl)) {
+	if !IsPrintableASCII(text) && (!utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl)) {
 		return fmt.Errorf("%s %q must be UTF-8 without control characters", what, text)
 	}
 	return nil

@@ -13,7 +13,7 @@ func TestPrintableTextIsToldByEveryPairOfBytesAtEveryPlace(t *testing.T) {
 		text := []byte("a plain name ~ 0123")
 		for pair := range 1 << 16 {
 			a, b := byte(pair), byte(pair>>8)
-			if text[place], text[place+1] = a, b; isPrintableASCII(string(text)) != (printable(a) && printable(b)) {
+			if text[place], text[place+1] = a, b; IsPrintableASCII(string(text)) != (printable(a) && printable(b)) {
 				require.FailNow(t, "misjudged", "%q", text)
 			}
 		}

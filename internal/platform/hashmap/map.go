@@ -130,11 +130,14 @@ func (p *part[V]) resize(slots int) {
 
 // Delete removes a key, if it is there.
 func (m *Map[V]) Delete(key Print) {
-	if m.Get(key) == nil {
+	p := m.partOf(key)
+	if p.used == 0 {
 		return
 	}
-	p := m.partOf(key)
 	hole := p.find(key)
+	if p.slots[hole].key != key {
+		return
+	}
 	distance := func(from, to int) uint { return min(uint(to-from), uint(to-from+len(p.slots))) }
 	// A later key moves back into the hole unless that is before its home.
 	for i := p.after(hole); p.slots[i].key != (Print{}); i = p.after(i) {
