@@ -23,6 +23,8 @@ type Env struct {
 	CPUTime func() time.Duration
 	// Cores is nil in a simulation, whose machines share one process.
 	Cores Cores
+	// Crowded reports whether other processes have lately used most of the cores that this one may. It may be nil.
+	Crowded func() bool
 	// Origin tells a file from every copy of it, also after a reboot. It gives "" if it cannot, and is nil for a disk in memory.
 	Origin func(path string) string
 	FS     vfs.FS
@@ -80,7 +82,7 @@ type Clock interface {
 
 // Real returns the machine that this process is running on.
 func Real() Env {
-	return Env{Machine: machine(), Hardware: hardware(), OpenFiles: openFiles(), CPUTime: cpuTime, Cores: cores, Origin: origin, FS: Disk(), Net: tcp{}, Clock: systemClock{}}
+	return Env{Machine: machine(), Hardware: hardware(), OpenFiles: openFiles(), CPUTime: cpuTime, Cores: cores, Crowded: crowding(), Origin: origin, FS: Disk(), Net: tcp{}, Clock: systemClock{}}
 }
 
 type tcp struct{}

@@ -133,6 +133,8 @@ type Config struct {
 	LogBudget int64
 	// KeepsFormat6, if set, says that version 6 may still open the log. It must be cheap, and any goroutine may call it.
 	KeepsFormat6 func() bool
+	// Crowded, if set, says that other processes need the cores. Any goroutine may call it.
+	Crowded func() bool
 	// CopyRate is how many bytes a second the server's copies may move, in and out together. Zero means 64 MiB.
 	// It does not bind a copy without which a group cannot save.
 	CopyRate int

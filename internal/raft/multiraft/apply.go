@@ -36,6 +36,7 @@ type applier struct {
 	unannounced int
 	// wanted, which does too, is the last index that somebody waits for.
 	wanted uint64
+	replay replay
 
 	// turn keeps Apply and Import apart, and guards mark.
 	turn semaphore
@@ -44,7 +45,7 @@ type applier struct {
 }
 
 func newApplier(g *Group, mark Mark) *applier {
-	return &applier{group: g, wakeup: syncx.NewBell(), turn: make(semaphore, 1), mark: mark}
+	return &applier{group: g, wakeup: syncx.NewBell(), turn: make(semaphore, 1), mark: mark, replay: replay{needed: syncx.NewBell()}}
 }
 
 func (a *applier) enqueue(request *raftpb.Message, waiters []proposal) {
@@ -63,12 +64,14 @@ func (a *applier) enqueue(request *raftpb.Message, waiters []proposal) {
 
 // poll has the groups take turns, so that their work comes in small bursts.
 func (a *applier) poll() {
+	a.group.reviewReplay()
 	if g := a.group; (int(g.engine.now/pollInterval)+int(g.log.id))%lazyApplyPolls == 0 || g.leadership.Leader == 0 {
 		a.announce()
 	}
 }
 
 func (a *applier) announce() {
+	a.group.reviewReplay()
 	if a.unannounced > 0 {
 		a.unannounced = 0
 		a.wakeup.Ring()
@@ -94,7 +97,9 @@ func (a *applier) stop() {
 func (a *applier) run() {
 	g := a.group
 	for range a.wakeup {
-		if err := a.turn.with(g.ctx, a.applyQueued); err != nil {
+		done := a.awaitReplayTurn()
+		err := a.turn.with(g.ctx, a.applyQueued)
+		if done(); err != nil {
 			return
 		}
 	}

@@ -38,8 +38,8 @@ type Engine struct {
 
 	wakeup syncx.Bell
 	pacer  pacer
-	// flushTurn, importTurns and urgentTurns bound the slow work that machines do at once.
-	flushTurn, importTurns, urgentTurns semaphore
+	// These bound the slow work that machines do at once.
+	flushTurn, replayTurn, importTurns, urgentTurns semaphore
 
 	flushWait  atomic.Int64
 	copyBudget *rate.Limiter
@@ -109,6 +109,7 @@ func Open(config Config) (*Engine, error) {
 		stopped:     make(chan struct{}),
 		wakeup:      syncx.NewBell(),
 		flushTurn:   make(semaphore, 1),
+		replayTurn:  make(semaphore, 1),
 		copyBudget:  rate.NewLimiter(rate.Limit(cmp.Or(config.CopyRate, defaultCopyRate)), maxChunk),
 		importTurns: make(semaphore, maxImports),
 		urgentTurns: make(semaphore, maxImports),

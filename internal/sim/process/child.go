@@ -218,7 +218,7 @@ type steered struct {
 func (c *child) addHost(machine env.Env, name string) env.Env {
 	h := &steered{disk: fault.NewSlowDisk(machine.FS), clock: fault.NewClock(machine.Clock)}
 	c.hosts[name] = h
-	return env.Env{Machine: machine.Machine + "/" + name, Hardware: name, FS: h.disk, Net: c.network(c.plan, name, c.wiring.Cuts), Clock: h.clock}
+	return env.Env{Machine: machine.Machine + "/" + name, Hardware: name, Crowded: machine.Crowded, FS: h.disk, Net: c.network(c.plan, name, c.wiring.Cuts), Clock: h.clock}
 }
 
 // obey waits for the next message, and applies its faults.
