@@ -19,7 +19,8 @@ import (
 //	sector: position:u64 length:u32 part[496] checksum:u32
 //	copy, which the parts make up: offset in the segment:u64 batch
 //
-// The position is the batch's, and the length the copy's. A slot begins blank: with the log's end, and no length.
+// The position is the batch's, and the length the copy's. A blank sector has no length, and a position up to which the log is flushed.
+// A slot begins blank, and its first block is blanked after a batch that is too large for it.
 const (
 	sectorSize   = 512
 	sectorHeader = 12
@@ -131,7 +132,7 @@ type copier struct {
 	file    vfs.File
 	jobs    chan copyJob
 	results chan error
-	// The rest belongs to that goroutine.
+	// The rest belongs to whichever goroutine has the write under way.
 	turn    int64
 	sectors []byte
 }
@@ -160,8 +161,12 @@ func (c *copier) writeBoth(segment vfs.File, b batch, offset int64) error {
 func (c *copier) write(job copyJob) error {
 	var head [offsetSize]byte
 	order.PutUint64(head[:], uint64(job.offset))
-	sectors := c.sectors[:sectorsOf(len(head)+len(job.data))*sectorSize]
-	fillSlot(sectors, job.at, head[:], job.data)
+	return c.fillNext(job.at, head[:], job.data)
+}
+
+func (c *copier) fillNext(at Position, head, batch []byte) error {
+	sectors := c.sectors[:sectorsOf(len(head)+len(batch))*sectorSize]
+	fillSlot(sectors, at, head, batch)
 	c.turn = (c.turn + 1) % slots
 	return writeFlushed(c.file, sectors, slotsOffset+c.turn*slotSize)
 }

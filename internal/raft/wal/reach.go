@@ -20,7 +20,7 @@ import (
 // It never says more than is flushed, so it is true whenever it gets to the disk. The files
 // are flushed before the newest is used, and the position before a batch with no copy counts as flushed.
 //
-// If the position's top bit is set, the slots of copies.go follow in the next block. Version 6 cannot read that.
+// If the position's top bit is set, the slots of copies.go follow in the next block, and have any later position. Version 6 cannot read that.
 const (
 	// ReachName is that file's name.
 	ReachName    = "reach"
@@ -126,7 +126,7 @@ func (r *reachFile) setFiles(previous, newest extent) error {
 
 func (r *reachFile) setFlushed(at Position) error {
 	if r.copier != nil {
-		at |= hasSlots
+		return r.copier.fillNext(at, nil, nil) // Unlike the file's start, the slots are written past the page cache.
 	}
 	return writeFlushed(r.file, summed(uint64(at)), 0)
 }
@@ -143,7 +143,7 @@ func (r *reachFile) addSlots(f folder, flushed Position) error {
 	if err := writeFlushed(direct, blank, slotsOffset); err != nil {
 		return err
 	}
-	return r.setFlushed(flushed)
+	return writeFlushed(r.file, summed(uint64(flushed|hasSlots)), 0)
 }
 
 func (r *reachFile) Close() (err error) {
