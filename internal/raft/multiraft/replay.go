@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,15 +30,8 @@ func (g *Group) reviewReplay() {
 }
 
 func (g *Group) replayMayWait() bool {
-	if g.leads() || g.leadership.Leader == 0 || g.applier.wanted > g.applied.index || g.backlogged() {
-		return false
-	}
-	for _, id := range g.members.voters {
-		if g.engine.suspect(id) {
-			return false
-		}
-	}
-	return g.log.totalAt(g.log.commit)-g.log.totalAt(min(g.applied.index, g.log.commit)) > farBehind
+	led := !g.leads() && (g.leadership.Leader != 0 || g.restart.recovering)
+	return led && g.applier.wanted <= g.applied.index && !g.backlogged() && !slices.ContainsFunc(g.members.voters, g.engine.suspect)
 }
 
 // awaitReplayTurn returns what to call once the applier has done its work.

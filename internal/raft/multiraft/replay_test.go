@@ -15,7 +15,7 @@ func TestAReturningServerReplaysOnOneCoreWhileOthersNeedTheRest(t *testing.T) {
 		simulate(t, options{groups: groups, crowded: crowded}, func(cl *cluster) {
 			cl.crash(c)
 			for id := range GroupID(groups) {
-				cl.write(id, 2, farBehind)
+				cl.write(id, 1, lazyApplyBytes)
 			}
 			cl.isolate(c)
 			cl.start(c)
