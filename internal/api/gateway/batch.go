@@ -38,6 +38,10 @@ func (s *service) submit(from *caller, sent *tesselv1.SendBatch) {
 	var site *Site
 	var holds []*settle.Held
 	first, waits := 0, s.settlements.Batch(s.cutFor(from))
+	var behind *tesselv1.Refusal
+	if from.alone {
+		behind = s.crowd.refuse(&s.load)
+	}
 	startUpTo := func(end int) {
 		requests := sent.Requests[first:end]
 		if len(requests) == 0 {
@@ -56,7 +60,7 @@ func (s *service) submit(from *caller, sent *tesselv1.SendBatch) {
 	}
 	for i, req := range sent.Requests {
 		sizes[i], req.Caller = int32(req.SizeVT()), from.digest
-		to, refused := s.admit(req, outlived(req), int64(sizes[i]), &from.inFlight)
+		to, refused := s.admit(req, cmp.Or(outlived(req), behind), int64(sizes[i]), &from.inFlight)
 		if refused == nil && req.AwaitSettlementMs > 0 {
 			if holds == nil {
 				holds = make([]*settle.Held, len(sent.Requests))
@@ -82,10 +86,10 @@ func (s *service) submit(from *caller, sent *tesselv1.SendBatch) {
 	startUpTo(len(sent.Requests))
 }
 
-func (s *service) admit(req *tesselv1.SendRequest, outlived *tesselv1.Refusal, size int64, stream *load) (*Site, *tesselv1.Refusal) {
+func (s *service) admit(req *tesselv1.SendRequest, untimely *tesselv1.Refusal, size int64, stream *load) (*Site, *tesselv1.Refusal) {
 	// Waiting for one site would hold up a stream's requests for the others.
 	to, refused := s.findSiteOf(req.Subject, 0)
-	if refused = cmp.Or(outlived, refused, checkSend(req)); refused != nil {
+	if refused = cmp.Or(untimely, refused, checkSend(req)); refused != nil {
 		return nil, refused
 	}
 	if !stream.add(size, maxStreamRequests, maxStreamRequestBytes) {

@@ -6,23 +6,29 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
-// Past its capacity a server reads its busy streams no faster than it answers them. What it
-// cannot do soon then waits with its caller, where it costs no work and none of the server's memory.
+// A server whose cores are full works on as much as it has finished in the last crowdTime. Longer waits let leases lapse and callers try again, which is more work.
+// It reads its busy streams no faster than that allows, so the rest waits with its caller, where it costs no work and none of the server's memory.
+// A request that comes alone cannot wait so, and is refused. See journal/a-starved-site.md.
 const (
-	// crowdRequests in flight keep a server busy, and more would only wait.
+	crowdTime = 100 * time.Millisecond
+	// crowdRequests in flight keep any server busy, and more would only wait.
 	crowdRequests = 8 << 10
-	// While its cores are full it takes only what it answers in crowdTime, down to leastCrowd. Longer waits let
-	// leases lapse and callers try again, which is more work. See journal/commitments-under-overload.md.
-	crowdTime  = 100 * time.Millisecond
-	leastCrowd = 1024
-	// That is forgotten after calmTime with no crowd. The first crowd has crowdPerCore, since more could keep a core from its heartbeats.
-	calmTime     = 2 * time.Second
-	crowdPerCore = 2048
-	// A stream with under fewRequests in flight is held back only for commitments, and one with under fewestRequests never.
+	// Under smallCrowd batches get small, so it takes up to smallTime to finish one. leastCrowd is added to that, so that a crowd can grow.
+	smallCrowd, leastCrowd = 1024, 64
+	smallTime              = 300 * time.Millisecond
+	// After calmTime with no crowd, a server starts from firstCrowd and what it has lately finished in firstTime. It cannot know that it is able
+	// to do more, but the crowd multiplies each time that it is answered. Over crowdPerCore at once could keep a core from its heartbeats.
+	calmTime, firstTime      = 2 * time.Second, 500 * time.Millisecond
+	firstCrowd, crowdPerCore = 256, 2048
+	// A server whose cores are full refuses requests that come alone while it has over refusedTime of work.
+	refusedTime = time.Second
+	// A stream with under fewRequests in flight is held back only for commitments, and one with under fewestRequests never. Both shrink with a small crowd.
 	fewRequests, fewestRequests = 256, 16
 	// Between them, the streams that wait look for room every crowdPoll, and each at least every longPoll.
 	crowdPoll = time.Millisecond
@@ -37,28 +43,44 @@ const (
 type crowd struct {
 	// counted is the requests in flight that came since the last were given up as stuck.
 	counted atomic.Pointer[tally]
-	// waiting counts the streams that are held back.
-	waiting atomic.Int64
-	// size is how many requests make a crowd, and first is where that starts.
-	size  atomic.Int64
-	first int64
+	// waiting counts the streams that are held back. alone counts the calls with one request, which together have a stream's share.
+	waiting, alone atomic.Int64
+	// size is how many requests make a crowd. tooMany is 0 unless the cores were full for the last one.
+	size, tooMany atomic.Int64
+	// glanceAfter is measured from began.
+	glanceAfter atomic.Int64
+	began       time.Time
+	// The size after a calm lies between these.
+	first, firstMost int64
 	// These may be nil.
 	cores   env.Cores
 	settler Settler
 
-	// mu guards when the answers were last counted, and how many there had been.
-	mu       sync.Mutex
-	lookedAt time.Time
-	answered int64
+	// mu guards when there was last a crowd, when the answers were last counted, and how many there had been.
+	mu                  sync.Mutex
+	crowdedAt, lookedAt time.Time
+	answered            int64
+	// before is the rate until then.
+	before throughput
 	// full is how many more of the looks since then found the cores full than not.
 	full int
 }
 
+// throughput is requests a second.
+type throughput int64
+
+func (r throughput) in(span time.Duration) int64 { return int64(r) * int64(span) / int64(time.Second) }
+
+// crowd is what a server with this rate works on while its cores are full.
+func (r throughput) crowd() int64 {
+	return max(r.in(crowdTime), min(leastCrowd+r.in(smallTime), smallCrowd))
+}
+
 func newCrowd(cores env.Cores) *crowd {
-	c := &crowd{cores: cores, first: crowdRequests}
+	c := &crowd{cores: cores, first: crowdRequests, firstMost: crowdRequests, began: time.Now()}
 	if cores != nil {
 		count, _ := cores()
-		c.first = min(c.first, crowdPerCore*int64(count))
+		c.first, c.firstMost = firstCrowd, crowdPerCore*int64(count)
 	}
 	c.size.Store(c.first)
 	c.counted.Store(new(tally))
@@ -73,7 +95,9 @@ func (c *crowd) join(requests int) *tally {
 }
 
 // share is a stream's part of the crowd, beside so many others.
-func (c *crowd) share(others int64) int64 { return max(c.size.Load()/(others+1), fewRequests) }
+func (c *crowd) share(others int64) int64 { return max(c.size.Load()/(others+1), c.few()) }
+
+func (c *crowd) few() int64 { return min(fewRequests, c.size.Load()/4) }
 
 // holdsBack reports whether a stream must wait, with so many others waiting. It may always have its share
 // of the crowd, as if one more stream were busy. So a stream whose requests are slow cannot take all the room.
@@ -85,7 +109,7 @@ func (c *crowd) holdsBack(stream *caller, others int64) bool {
 		return true
 	}
 	settling := c.settling()
-	return settling >= size/2 && crowd+settling >= size && stream.moving.open() >= max(fewRequests/(others+2), fewestRequests)
+	return settling >= size/2 && crowd+settling >= size && stream.moving.open() >= max(c.few()/(others+2), c.few()*fewestRequests/fewRequests)
 }
 
 func (c *crowd) settling() int64 {
@@ -98,16 +122,36 @@ func (c *crowd) settling() int64 {
 // awaitRoom returns when a stream may start another batch, or ctx ends. It reports whether the stream was held back.
 func (c *crowd) awaitRoom(ctx context.Context, stream *caller, server *load) (held bool) {
 	if !c.holdsBack(stream, c.waiting.Load()) {
+		c.glance(server, false)
 		return false
 	}
+	c.look(server.requests.ended.Load(), true)
 	waiting := c.waiting.Add(1)
 	defer c.waiting.Add(-1)
 	for c.holdsBack(stream, waiting-1) && syncx.Sleep(ctx, min(time.Duration(waiting)*crowdPoll, longPoll)) {
-		c.look(server.requests.ended.Load())
+		c.look(server.requests.ended.Load(), true)
 		stream.moving.age(server.requests.ended.Load(), c.counted.Load().open()-stream.inFlight.requests.open())
 		waiting = c.waiting.Load()
 	}
 	return true
+}
+
+// refuse returns nil if a request that comes alone may start.
+func (c *crowd) refuse(server *load) *tesselv1.Refusal {
+	work := c.counted.Load().open() + c.settling()
+	c.glance(server, work >= c.size.Load())
+	if tooMany := c.tooMany.Load(); tooMany > 0 && work > tooMany && c.alone.Load() > c.share(c.waiting.Load()+1) {
+		return refusal.New(refusal.Overloaded, "this server has over a second's work, and no core to spare")
+	}
+	return nil
+}
+
+// glance is look for those who do not wait, and so may be many.
+func (c *crowd) glance(server *load, crowded bool) {
+	now, after := int64(time.Since(c.began)), c.glanceAfter.Load()
+	if now >= after && c.glanceAfter.CompareAndSwap(after, now+int64(longPoll)) {
+		c.look(server.requests.ended.Load(), crowded)
+	}
 }
 
 // moving counts a stream's requests in flight, but for those that were overtaken: they have outlasted a whole span.
@@ -148,32 +192,50 @@ func (cr *credit) after(started int, held bool, c *crowd) uint64 {
 }
 
 // piece is how many of a stream's requests start together.
-func (c *crowd) piece() int { return int(max(c.size.Load()-c.settling(), fewRequests) / 2) }
+func (c *crowd) piece() int { return int(max(c.size.Load()-c.settling(), c.few()) / 2) }
 
 // look sizes the crowd, and gives it up if it is stuck.
-func (c *crowd) look(answered int64) {
+func (c *crowd) look(answered int64, crowded bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.cores.Full() {
-		c.full++
-	} else {
-		c.full--
+	now := time.Now()
+	since, calmFor, lately := now.Sub(c.lookedAt), now.Sub(c.crowdedAt), answered-c.answered
+	if c.waiting.Load() > 0 { // A stream may look late, for want of a core.
+		crowded, calmFor = true, 0
 	}
-	since := time.Since(c.lookedAt)
-	if since < stuckTime {
-		return
-	}
-	size, lately := c.first, answered-c.answered
-	// After a longer time the server was not crowded all along, which says nothing.
-	if since < 2*stuckTime && lately < c.size.Load()/stuckShare {
-		c.counted.Store(new(tally))
-	}
-	if since < calmTime {
-		size = min(crowdRequests, 2*c.size.Load())
-		if c.full > 0 {
-			size = min(size, max(lately*int64(crowdTime)/int64(since), leastCrowd))
+	if crowded {
+		if c.crowdedAt = now; c.cores.Full() {
+			c.full++
+		} else {
+			c.full--
 		}
 	}
+	size, achieved := c.size.Load(), throughput(lately*int64(time.Second)/int64(max(since, crowdTime)))
+	// A crowd that has just formed begins a new count.
+	allAlong := calmFor < stuckTime
+	if since < stuckTime && (allAlong || !crowded) {
+		if c.tooMany.Load() == 0 {
+			c.size.Store(min(max(size, min(achieved.in(firstTime), c.firstMost), achieved.crowd()), crowdRequests))
+		}
+		return
+	}
+	switch {
+	case calmFor >= calmTime:
+		size = min(c.first+max(achieved, c.before).in(firstTime), c.firstMost)
+		c.tooMany.Store(0)
+	case !allAlong:
+		size = max(size, achieved.crowd())
+	case c.full > 0:
+		size = min(2*size, achieved.crowd())
+		c.tooMany.Store(firstCrowd + achieved.in(refusedTime))
+	case c.full < 0:
+		size *= 2
+		c.tooMany.Store(0)
+	}
+	size = min(size, crowdRequests)
+	if crowded && allAlong && since < 2*stuckTime && lately < size/stuckShare {
+		c.counted.Store(new(tally))
+	}
 	c.size.Store(size)
-	c.lookedAt, c.answered, c.full = time.Now(), answered, 0
+	c.lookedAt, c.answered, c.before, c.full = now, answered, achieved, 0
 }

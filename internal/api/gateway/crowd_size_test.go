@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 func TestACrowdIsWhatFullCoresAnswerSoon(t *testing.T) {
@@ -17,7 +18,7 @@ func TestACrowdIsWhatFullCoresAnswerSoon(t *testing.T) {
 			for range 2000 {
 				time.Sleep(time.Millisecond)
 				answered += perSecond / 1000
-				c.look(answered)
+				c.look(answered, true)
 			}
 			return c.size.Load()
 		}
@@ -25,7 +26,8 @@ func TestACrowdIsWhatFullCoresAnswerSoon(t *testing.T) {
 		waiting = 100
 		require.EqualValues(t, 2000, sizeAt(20_000))
 		counted := c.join(2000)
-		require.EqualValues(t, leastCrowd, sizeAt(2000))
+		require.EqualValues(t, smallCrowd, sizeAt(5000))
+		require.EqualValues(t, leastCrowd+300, sizeAt(1000))
 		require.Same(t, counted, c.counted.Load(), "a server that has fallen behind takes no more")
 		sizeAt(0)
 		require.Zero(t, c.counted.Load().open(), "requests that are stuck keep nobody out")
@@ -67,14 +69,82 @@ func TestOnlyAStreamThatWasLatelyHeldBackHasALimit(t *testing.T) {
 func TestASmallServersCrowdStartsSmallAndGrowsWhileItsCoreIsFree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowd(func() (int, int) { return 1, 0 })
-		for _, want := range []int64{crowdPerCore, 2 * crowdPerCore, crowdRequests, crowdRequests} {
-			c.look(0)
-			require.Equal(t, want, c.size.Load())
+		c.look(0, true)
+		c.waiting.Store(1)
+		for want := int64(firstCrowd); want <= 2*crowdRequests; want *= 2 {
+			require.Equal(t, min(want, crowdRequests), c.size.Load())
 			time.Sleep(stuckTime)
+			c.look(0, true)
 		}
+		c.waiting.Store(0)
 		time.Sleep(calmTime)
-		c.look(0)
-		require.EqualValues(t, crowdPerCore, c.size.Load())
+		c.look(0, true)
+		require.EqualValues(t, firstCrowd, c.size.Load())
+	})
+}
+
+func TestAQuickServerTakesABurstWithinTwoRoundTripsAndABusyOneAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, answered := newCrowd(func() (int, int) { return 4, 100 }), int64(0)
+		c.look(0, true)
+		for range 2 {
+			time.Sleep(2 * time.Millisecond)
+			answered += c.size.Load()
+			c.look(answered, true)
+		}
+		require.Greater(t, c.size.Load(), int64(crowdRequests*9/10))
+		for range 4 * calmTime / longPoll {
+			time.Sleep(longPoll)
+			answered += 400
+			c.look(answered, false)
+		}
+		require.EqualValues(t, crowdRequests, c.size.Load())
+	})
+}
+
+// starved is a server that finishes 200 requests a second, and whose streams get a core only now and then.
+func starved() (*crowd, *load) {
+	c, server := newCrowd(func() (int, int) { return 1, 50 }), new(load)
+	c.look(0, true)
+	c.waiting.Store(1)
+	for range 10 {
+		time.Sleep(2 * stuckTime)
+		c.look(server.requests.ended.Add(100), true)
+	}
+	return c, server
+}
+
+func TestAStarvedServerTakesUnderASecondsWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := starved()
+		host, stream := new(settlingCount), caller{moving: newMoving()}
+		c.settler, host.open = host, c.size.Load()
+		for !c.holdsBack(&stream, 0) {
+			stream.moving.young.began.Add(int64(c.piece()))
+		}
+		require.Less(t, host.open+stream.moving.open(), int64(200))
+		require.False(t, c.holdsBack(&caller{moving: newMoving()}, 1000), "a stream with nothing in flight is served")
+	})
+}
+
+func TestAStarvedServerRefusesLoneRequestsBeyondTheirShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, server := starved()
+		crowd := c.join(1000)
+		c.alone.Store(5)
+		require.Nil(t, c.refuse(server), "the work is that of streams")
+		c.alone.Store(1000)
+		require.True(t, refusal.Is(c.refuse(server), refusal.Overloaded))
+		crowd.ended.Add(800)
+		require.Nil(t, c.refuse(server), "it will be done in a second")
+
+		free := newCrowd(func() (int, int) { return 1, 0 })
+		free.join(5000)
+		free.alone.Store(5000)
+		for range 100 {
+			time.Sleep(longPoll)
+			require.Nil(t, free.refuse(server), "they do not wait for a core")
+		}
 	})
 }
 

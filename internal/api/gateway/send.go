@@ -15,6 +15,8 @@ import (
 
 // Send runs one request.
 func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
+	s.crowd.alone.Add(1)
+	defer s.crowd.alone.Add(-1)
 	_, _ = s.siteOf(req.Subject) // Unlike a stream, it can wait until the site is known.
 	deadline, _ := ctx.Deadline()
 	req.AwaitSettlementMs = settle.Within(req, deadline)
