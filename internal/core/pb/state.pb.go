@@ -1564,15 +1564,15 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\vSheddingRow\x12\x17\n" +
 	"\anext_ms\x18\x01 \x01(\x04R\x06nextMs\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1a\n" +
-	"\bsignpost\x18\x03 \x01(\x04R\bsignpost:\x04\xf8\xf3(\x05\"\xae\x01\n" +
+	"\bsignpost\x18\x03 \x01(\x04R\bsignpost:\x04\xf8\xf3(\x05\"\xb4\x01\n" +
 	"\n" +
 	"RequestRow\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x1c\n" +
-	"\tcontested\x18( \x01(\bR\tcontested\x12\x18\n" +
-	"\amembers\x18Z \x01(\fR\amembers\"1\n" +
+	"\tcontested\x18( \x01(\bR\tcontested\x12\x1e\n" +
+	"\amembers\x18Z \x01(\fB\x04\xf8\xf3(\aR\amembers\"1\n" +
 	"\bFormsRow\x12%\n" +
 	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"\x86\x02\n" +
 	"\aSiteRow\x12\x10\n" +
