@@ -20,8 +20,8 @@ const (
 	// crowdRequests in flight keep any server busy, and more would only wait.
 	crowdRequests = 8 << 10
 	// Under smallCrowd batches get small, so it takes up to smallTime to finish one. leastCrowd is added to that, so that a crowd can grow.
-	smallCrowd, leastCrowd = 1024, 64
-	smallTime              = 300 * time.Millisecond
+	smallCrowd, leastCrowd = 1024, 32
+	smallTime              = 200 * time.Millisecond
 	// After calmTime with no crowd, a server starts from firstCrowd and what it has lately finished in firstTime. It cannot know that it is able
 	// to do more, but the crowd multiplies each time that it is answered. Over crowdPerCore at once could keep a core from its heartbeats.
 	calmTime, firstTime      = 2 * time.Second, 500 * time.Millisecond
@@ -227,7 +227,7 @@ func (c *crowd) look(answered int64, crowded bool) {
 		size = max(size, achieved.crowd())
 	case c.full > 0:
 		size = min(2*size, achieved.crowd())
-		c.tooMany.Store(firstCrowd + achieved.in(refusedTime))
+		c.tooMany.Store(size + achieved.in(refusedTime))
 	case c.full < 0:
 		size *= 2
 		c.tooMany.Store(0)

@@ -27,7 +27,7 @@ func TestACrowdIsWhatFullCoresAnswerSoon(t *testing.T) {
 		require.EqualValues(t, 2000, sizeAt(20_000))
 		counted := c.join(2000)
 		require.EqualValues(t, smallCrowd, sizeAt(5000))
-		require.EqualValues(t, leastCrowd+300, sizeAt(1000))
+		require.EqualValues(t, leastCrowd+200, sizeAt(1000))
 		require.Same(t, counted, c.counted.Load(), "a server that has fallen behind takes no more")
 		sizeAt(0)
 		require.Zero(t, c.counted.Load().open(), "requests that are stuck keep nobody out")
