@@ -50,6 +50,8 @@ type Outcome[A any] struct {
 	Fulfilled bool
 	// Expired says that it was cancelled because its [NotAfter] time came, and that its action never started.
 	Expired bool
+	// NotStarted says that an operator cancelled it on finding that its action never started. It has not failed, so the work can be owed again.
+	NotStarted bool
 	// Basis is how the end is known, and By is the host or operator that said so.
 	Basis  Basis
 	By     string
@@ -189,7 +191,7 @@ func (a *ActionType[S, A]) handleSettled(d *Decision, state *S) error {
 	}
 	end := d.in.Settled.Settlement
 	a.settled(d, *state, Outcome[A]{
-		Owed: owed, Fulfilled: end.GetState() == Fulfilled, Expired: kind.Expired(d.in.Settled),
+		Owed: owed, Fulfilled: end.GetState() == Fulfilled, Expired: kind.Expired(d.in.Settled), NotStarted: end.GetNotStarted(),
 		Basis: end.GetBasis(), By: end.GetBy(), Reason: end.GetReason(), Answer: end.GetData(),
 	})
 	return nil

@@ -57,7 +57,7 @@ func (d *Decision) Cancel(commitment string) { d.out.Cancels = append(d.out.Canc
 func (d *Decision) CancelTimer(timer string) { d.setTimer(&tesselv1.Timer{Name: timer}) }
 
 // Retire makes this step the subject's last. Its journal stays readable, and its messages are still delivered.
-// Later requests are refused as retired, later messages are parked, and the name is never used again.
+// Later requests are refused as retired, later messages are parked unless the kind [DropsLateMessages], and the name is never used again.
 //
 // The whole decision fails as wrong_state if it leaves a commitment unsettled or a timer set, if the
 // subject has earlier work parked, or if it runs on a tractor.

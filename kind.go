@@ -17,8 +17,9 @@ type Kind[S any] struct {
 	events    map[string]func(*S, *tesselv1.Event) error
 	commands  map[string]func(*Decision, *S) error
 	// internal has the names of the commands that callers may not send.
-	internal []string
-	actions  map[string]actionHandlers[S]
+	internal  []string
+	actions   map[string]actionHandlers[S]
+	dropsLate bool
 	// reads and writes list the events and actions.
 	reads, writes kind.Forms
 	// printer is nil if a handler cannot change the state, or if that is unprintable and so always has a twin.

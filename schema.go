@@ -11,11 +11,12 @@ import (
 type Option func(*history)
 
 type history struct {
-	version  uint32
-	aliases  []string
-	upgrades []upgrade
-	lenient  bool
-	internal bool
+	version   uint32
+	aliases   []string
+	upgrades  []upgrade
+	lenient   bool
+	internal  bool
+	dropsLate bool
 }
 
 type upgrade struct {
@@ -125,6 +126,7 @@ func defineSchema[T, S any](k *Kind[S], r role, name string, options []Option) *
 	if h.internal {
 		k.internal = append(k.internal, s.names...)
 	}
+	k.dropsLate = k.dropsLate || h.dropsLate
 	if err = errors.Join(err, r.allow(h), s.adopt(h.upgrades)); err != nil {
 		k.must(fmt.Errorf("%s: %w", s, err))
 	}
@@ -139,6 +141,8 @@ func (r role) allow(h history) error {
 		return errors.New("a command takes no Version or Upgrade; give a new form a new name")
 	case (h.lenient || h.internal) && r != commandRole:
 		return errors.New("only a command takes IgnoreUnknownFields or Internal")
+	case h.dropsLate && r != snapshotRole:
+		return errors.New("only a kind takes DropsLateMessages")
 	case h.version == 0:
 		return errors.New("versions count from 1")
 	}

@@ -56,7 +56,7 @@ func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, op
 	}
 	decides := method == tesselv1.Subjects_CancelCommitment_FullMethodName || method == tesselv1.Subjects_ResolveCommitment_FullMethodName ||
 		method == tesselv1.Subjects_EndEcho_FullMethodName || method == tesselv1.Subjects_ReportCommitment_FullMethodName ||
-		method == tesselv1.Subjects_RetryParked_FullMethodName || method == tesselv1.Subjects_DiscardParked_FullMethodName ||
+		method == tesselv1.Subjects_RetryParked_FullMethodName || method == tesselv1.Subjects_DiscardParked_FullMethodName || method == tesselv1.Subjects_DiscardMessages_FullMethodName ||
 		strings.HasPrefix(method, "/"+tesselv1.Admin_ServiceDesc.ServiceName) && method != tesselv1.Admin_GetSite_FullMethodName
 	if trial, ok := req.(interface{ GetDryRun() bool }); ok && trial.GetDryRun() {
 		decides = false

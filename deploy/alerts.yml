@@ -120,6 +120,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {runbook: "docs/runbook.md#a-commitment-is-overdue", summary: "Commitments in {{ $labels.site }} are past their deadline"}
+      - alert: TesselSubjectLate
+        expr: max by (site) (tessel_subjects_late) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {runbook: "docs/runbook.md#a-subject-is-late", summary: "Subjects in {{ $labels.site }} are past their due times"}
       - alert: TesselSlowSaves
         expr: histogram_quantile(0.99, sum by (site, le) (rate(tessel_save_seconds_bucket[5m]))) > 0.1
         for: 10m

@@ -210,3 +210,15 @@ tests:
         exp_alerts:
           - exp_labels: {site: east, severity: page}
             exp_annotations: {runbook: "docs/runbook.md#the-archive-or-backup-fails", summary: "The continuous backup of east is behind"}
+  - name: subjects are late, and one server has yet to hear of it
+    interval: 1m
+    input_series:
+      - {series: 'tessel_subjects_late{site="east", instance="s1"}', values: 3+0x20}
+      - {series: 'tessel_subjects_late{site="east", instance="s2"}', values: 0+0x20}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TesselSubjectLate}
+      - eval_time: 6m
+        alertname: TesselSubjectLate
+        exp_alerts:
+          - exp_labels: {site: east, severity: ticket}
+            exp_annotations: {runbook: "docs/runbook.md#a-subject-is-late", summary: Subjects in east are past their due times}

@@ -63,6 +63,8 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 
 ## Requests and handlers
 
+- [Finding late jobs](finding-late-jobs.md): where labels and due times live, and their indexes.
+- [Mending mishaps](mending-mishaps.md): work that never started, and messages that are stuck, late or refused.
 - [Request ids](request-ids.md): how ids are remembered.
 - [Sending a call once](sending-once.md): one sender for targets and Go, and a guard on `net/http`.
 - [Idempotency-Key](idempotency-key.md): its quoted and bare forms.

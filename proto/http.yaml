@@ -21,6 +21,7 @@ http:
     - {selector: tessel.v1.Subjects.EndEcho, post: /v1/end-echo, body: "*"}
     - {selector: tessel.v1.Subjects.RetryParked, post: /v1/parked/retry, body: "*"}
     - {selector: tessel.v1.Subjects.DiscardParked, post: /v1/parked/discard, body: "*"}
+    - {selector: tessel.v1.Subjects.DiscardMessages, post: /v1/messages/discard, body: "*"}
     - {selector: tessel.v1.Admin.GetSite, get: /v1/site}
     - {selector: tessel.v1.Admin.DrainServer, post: /v1/servers/drain, body: "*"}
     - {selector: tessel.v1.Admin.UndrainServer, post: /v1/servers/undrain, body: "*"}

@@ -52,6 +52,7 @@ func startCluster(t testing.TB, kinds []kind.Hosted, fleet *fleet, clock *clock)
 	if c.shard, err = openReplica(log, nil); err != nil {
 		return nil, err
 	}
+	c.declareLateMessageRules()
 	c.startHost()
 	return c, nil
 }

@@ -135,11 +135,20 @@ func (c *Commitment) CheckFinds(state tessel.CommitmentState) {
 // Rule settles a commitment in doubt as an operator would.
 func (c *Commitment) Rule(state tessel.CommitmentState, reason string) {
 	c.site.t.Helper()
-	c.mustBeSettleable(state)
-	ruling := &tesselv1.Ruling{
-		Commitment: c.id,
-		Settlement: &tesselv1.Settlement{State: state, Basis: tessel.ByRuling, By: "operator", Reason: reason},
-	}
+	c.rule(&tesselv1.Settlement{State: state, Reason: reason})
+}
+
+// RuleNotStarted cancels a commitment in doubt, as an operator would who has found that its action never started.
+func (c *Commitment) RuleNotStarted(reason string) {
+	c.site.t.Helper()
+	c.rule(&tesselv1.Settlement{State: tessel.Cancelled, NotStarted: true, Reason: reason})
+}
+
+func (c *Commitment) rule(found *tesselv1.Settlement) {
+	c.site.t.Helper()
+	c.mustBeSettleable(found.State)
+	found.Basis, found.By = tessel.ByRuling, "operator"
+	ruling := &tesselv1.Ruling{Commitment: c.id, Settlement: found}
 	post := &pb.Post{Subject: c.subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}}}
 	c.site.must(c.site.cluster.command(&pb.Command{Command: &pb.Command_Post{Post: post}}))
 	c.site.settle()

@@ -69,7 +69,7 @@ func TestRulingOnManyDoubts(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 		return tessel(exit, "resolve-many", "--file", path, "--reason", "the crane's log", "--yes")
 	}
-	require.Contains(t, fromFile(1, "key,ruling\nT-1,fulfilled\nT-2,maybe\n"), `line 3: the ruling must be fulfilled or cancelled, not "maybe"`)
+	require.Contains(t, fromFile(1, "key,ruling\nT-1,fulfilled\nT-2,maybe\n"), `line 3: the ruling must be fulfilled, cancelled or not-started, not "maybe"`)
 	require.Contains(t, fromFile(1, "key,ruling\nT-1,fulfilled\nyard/k/T-1,cancelled\n"), "lines 2 and 3 rule differently")
 	require.Equal(t, 4, strings.Count(tessel(0, "list", "--state", "in-doubt"), "yard/log/"))
 

@@ -1191,7 +1191,9 @@ type Wait struct {
 	// The same in words, with what else is known.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The host that runs its subject, if one does.
-	Host          string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	Host string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	// In a listing: when it was opened, or its earliest start if that is later.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,730,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,6 +1247,13 @@ func (x *Wait) GetHost() string {
 		return x.Host
 	}
 	return ""
+}
+
+func (x *Wait) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
 }
 
 // Release names the one run that may start the action, once.
@@ -2066,11 +2075,12 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\fUndatedTimes\x12%\n" +
 	"\x04made\x18\x01 \x01(\v2\x11.tessel.v1.UptimeR\x04made\x12 \n" +
 	"\fmade_unix_ms\x18\x02 \x01(\x03R\n" +
-	"madeUnixMs:\x04\xf8\xf3(\a\"\x98\x02\n" +
+	"madeUnixMs:\x04\xf8\xf3(\a\"\xd5\x02\n" +
 	"\x04Wait\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.tessel.v1.Wait.CauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"\xb6\x01\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12;\n" +
+	"\x05since\x18\xda\x05 \x01(\v2\x1a.google.protobuf.TimestampB\b\xf8\xf3(\a\x80\xf4(\x01R\x05since\"\xb6\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03KEY\x10\x01\x12\b\n" +
@@ -2234,23 +2244,24 @@ var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	10, // 22: tessel.v1.Promise.undated:type_name -> tessel.v1.UndatedTimes
 	16, // 23: tessel.v1.UndatedTimes.made:type_name -> tessel.v1.Uptime
 	4,  // 24: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
-	1,  // 25: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
-	3,  // 26: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
-	9,  // 27: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
-	13, // 28: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
-	13, // 29: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
-	15, // 30: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
-	6,  // 31: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
-	8,  // 32: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
-	7,  // 33: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
-	0,  // 34: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
-	17, // 35: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
-	3,  // 36: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	17, // 25: tessel.v1.Wait.since:type_name -> google.protobuf.Timestamp
+	1,  // 26: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
+	3,  // 27: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
+	9,  // 28: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
+	13, // 29: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
+	13, // 30: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
+	15, // 31: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
+	6,  // 32: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
+	8,  // 33: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
+	7,  // 34: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
+	0,  // 35: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
+	17, // 36: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
+	3,  // 37: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_commitment_proto_init() }

@@ -21,6 +21,8 @@ func (s *Stalled) Plus(more *Stalled) *Stalled {
 		Contradicted:         s.GetContradicted() + more.GetContradicted(),
 		ContradictedExample:  cmp.Or(s.GetContradictedExample(), more.GetContradictedExample()),
 		Ashore:               s.GetAshore() + more.GetAshore(),
+		Late:                 s.GetLate() + more.GetLate(),
+		LateExample:          cmp.Or(s.GetLateExample(), more.GetLateExample()),
 		AshoreExample:        cmp.Or(s.GetAshoreExample(), more.GetAshoreExample()),
 		OpenLosses:           s.GetOpenLosses() + more.GetOpenLosses(),
 		ColdKinds:            s.GetColdKinds() + more.GetColdKinds(),

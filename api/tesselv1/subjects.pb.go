@@ -1207,7 +1207,11 @@ type ListCommitmentsRequest struct {
 	// Only those for this destination. With no subject, key or states, only those that are unsettled.
 	Destination string `protobuf:"bytes,25,opt,name=destination,proto3" json:"destination,omitempty"`
 	// Only those that show a contradiction or a stray report.
-	Contradicted  bool `protobuf:"varint,26,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
+	Contradicted bool `protobuf:"varint,26,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
+	// Only those that are open and not released, and do not wait for their earliest start.
+	Waiting bool `protobuf:"varint,730,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// With overdue or due_before: in order of their deadlines, and not by shard. A page has up to 1,000.
+	ByDeadline    bool `protobuf:"varint,731,opt,name=by_deadline,json=byDeadline,proto3" json:"by_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1347,20 @@ func (x *ListCommitmentsRequest) GetDestination() string {
 func (x *ListCommitmentsRequest) GetContradicted() bool {
 	if x != nil {
 		return x.Contradicted
+	}
+	return false
+}
+
+func (x *ListCommitmentsRequest) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
+}
+
+func (x *ListCommitmentsRequest) GetByDeadline() bool {
+	if x != nil {
+		return x.ByDeadline
 	}
 	return false
 }
@@ -2139,7 +2157,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"e\n" +
 	"\fRejectedPage\x12-\n" +
 	"\x05steps\x18\x01 \x03(\v2\x17.tessel.v1.RejectedStepR\x05steps\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa4\x04\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xed\x04\n" +
 	"\x16ListCommitmentsRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x122\n" +
@@ -2158,7 +2176,10 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\ropened_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\fopenedBefore\x12\x1f\n" +
 	"\breopened\x18\x18 \x01(\bH\x00R\breopened\x88\x01\x01\x12&\n" +
 	"\vdestination\x18\x19 \x01(\tB\x04\xf8\xf3(\aR\vdestination\x12(\n" +
-	"\fcontradicted\x18\x1a \x01(\bB\x04\xf8\xf3(\aR\fcontradictedB\v\n" +
+	"\fcontradicted\x18\x1a \x01(\bB\x04\xf8\xf3(\aR\fcontradicted\x12\x1f\n" +
+	"\awaiting\x18\xda\x05 \x01(\bB\x04\xf8\xf3(\aR\awaiting\x12&\n" +
+	"\vby_deadline\x18\xdb\x05 \x01(\bB\x04\xf8\xf3(\aR\n" +
+	"byDeadlineB\v\n" +
 	"\t_reopened\"q\n" +
 	"\x0eCommitmentPage\x127\n" +
 	"\vcommitments\x18\x01 \x03(\v2\x15.tessel.v1.CommitmentR\vcommitments\x12&\n" +
@@ -2222,8 +2243,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x0fEndEchoResponse\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06ending\x18\x02 \x01(\rR\x06ending\x12\x18\n" +
-	"\astaying\x18\x03 \x01(\rR\astaying2\xdc\n" +
-	"\n" +
+	"\astaying\x18\x03 \x01(\rR\astaying2\xb6\v\n" +
 	"\bSubjects\x122\n" +
 	"\x04Send\x12\x16.tessel.v1.SendRequest\x1a\x12.tessel.v1.Receipt\x12?\n" +
 	"\n" +
@@ -2247,7 +2267,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
 	"ListParked\x12\x1c.tessel.v1.ListParkedRequest\x1a\x15.tessel.v1.ParkedPage\x12L\n" +
 	"\vRetryParked\x12\x1d.tessel.v1.RetryParkedRequest\x1a\x1e.tessel.v1.RetryParkedResponse\x12R\n" +
-	"\rDiscardParked\x12\x1f.tessel.v1.DiscardParkedRequest\x1a .tessel.v1.DiscardParkedResponseB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\rDiscardParked\x12\x1f.tessel.v1.DiscardParkedRequest\x1a .tessel.v1.DiscardParkedResponse\x12X\n" +
+	"\x0fDiscardMessages\x12!.tessel.v1.DiscardMessagesRequest\x1a\".tessel.v1.DiscardMessagesResponseB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_subjects_proto_rawDescOnce sync.Once
@@ -2310,12 +2331,14 @@ var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*ListParkedRequest)(nil),            // 43: tessel.v1.ListParkedRequest
 	(*RetryParkedRequest)(nil),           // 44: tessel.v1.RetryParkedRequest
 	(*DiscardParkedRequest)(nil),         // 45: tessel.v1.DiscardParkedRequest
-	(*SubjectState)(nil),                 // 46: tessel.v1.SubjectState
-	(*FeedPage)(nil),                     // 47: tessel.v1.FeedPage
-	(*SubjectPage)(nil),                  // 48: tessel.v1.SubjectPage
-	(*ParkedPage)(nil),                   // 49: tessel.v1.ParkedPage
-	(*RetryParkedResponse)(nil),          // 50: tessel.v1.RetryParkedResponse
-	(*DiscardParkedResponse)(nil),        // 51: tessel.v1.DiscardParkedResponse
+	(*DiscardMessagesRequest)(nil),       // 46: tessel.v1.DiscardMessagesRequest
+	(*SubjectState)(nil),                 // 47: tessel.v1.SubjectState
+	(*FeedPage)(nil),                     // 48: tessel.v1.FeedPage
+	(*SubjectPage)(nil),                  // 49: tessel.v1.SubjectPage
+	(*ParkedPage)(nil),                   // 50: tessel.v1.ParkedPage
+	(*RetryParkedResponse)(nil),          // 51: tessel.v1.RetryParkedResponse
+	(*DiscardParkedResponse)(nil),        // 52: tessel.v1.DiscardParkedResponse
+	(*DiscardMessagesResponse)(nil),      // 53: tessel.v1.DiscardMessagesResponse
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	23, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
@@ -2368,27 +2391,29 @@ var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	43, // 47: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
 	44, // 48: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
 	45, // 49: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
-	24, // 50: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	2,  // 51: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	24, // 52: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	6,  // 53: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	46, // 54: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
-	9,  // 55: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	9,  // 56: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	47, // 57: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	11, // 58: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	48, // 59: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	13, // 60: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	27, // 61: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	17, // 62: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	17, // 63: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	19, // 64: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
-	21, // 65: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
-	49, // 66: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
-	50, // 67: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
-	51, // 68: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
-	50, // [50:69] is the sub-list for method output_type
-	31, // [31:50] is the sub-list for method input_type
+	46, // 50: tessel.v1.Subjects.DiscardMessages:input_type -> tessel.v1.DiscardMessagesRequest
+	24, // 51: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	2,  // 52: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	24, // 53: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	6,  // 54: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	47, // 55: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
+	9,  // 56: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	9,  // 57: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	48, // 58: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	11, // 59: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	49, // 60: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	13, // 61: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	27, // 62: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	17, // 63: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	17, // 64: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	19, // 65: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
+	21, // 66: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
+	50, // 67: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	51, // 68: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	52, // 69: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	53, // 70: tessel.v1.Subjects.DiscardMessages:output_type -> tessel.v1.DiscardMessagesResponse
+	51, // [51:71] is the sub-list for method output_type
+	31, // [31:51] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name

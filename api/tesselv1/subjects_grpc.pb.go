@@ -38,6 +38,7 @@ const (
 	Subjects_ListParked_FullMethodName        = "/tessel.v1.Subjects/ListParked"
 	Subjects_RetryParked_FullMethodName       = "/tessel.v1.Subjects/RetryParked"
 	Subjects_DiscardParked_FullMethodName     = "/tessel.v1.Subjects/DiscardParked"
+	Subjects_DiscardMessages_FullMethodName   = "/tessel.v1.Subjects/DiscardMessages"
 )
 
 // SubjectsClient is the client API for Subjects service.
@@ -85,6 +86,8 @@ type SubjectsClient interface {
 	RetryParked(ctx context.Context, in *RetryParkedRequest, opts ...grpc.CallOption) (*RetryParkedResponse, error)
 	// DiscardParked gives up a parked message, timer or queued request, for good.
 	DiscardParked(ctx context.Context, in *DiscardParkedRequest, opts ...grpc.CallOption) (*DiscardParkedResponse, error)
+	// DiscardMessages gives up a subject's undelivered messages to one receiver, for good.
+	DiscardMessages(ctx context.Context, in *DiscardMessagesRequest, opts ...grpc.CallOption) (*DiscardMessagesResponse, error)
 }
 
 type subjectsClient struct {
@@ -306,6 +309,16 @@ func (c *subjectsClient) DiscardParked(ctx context.Context, in *DiscardParkedReq
 	return out, nil
 }
 
+func (c *subjectsClient) DiscardMessages(ctx context.Context, in *DiscardMessagesRequest, opts ...grpc.CallOption) (*DiscardMessagesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DiscardMessagesResponse)
+	err := c.cc.Invoke(ctx, Subjects_DiscardMessages_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SubjectsServer is the server API for Subjects service.
 // All implementations must embed UnimplementedSubjectsServer
 // for forward compatibility.
@@ -351,6 +364,8 @@ type SubjectsServer interface {
 	RetryParked(context.Context, *RetryParkedRequest) (*RetryParkedResponse, error)
 	// DiscardParked gives up a parked message, timer or queued request, for good.
 	DiscardParked(context.Context, *DiscardParkedRequest) (*DiscardParkedResponse, error)
+	// DiscardMessages gives up a subject's undelivered messages to one receiver, for good.
+	DiscardMessages(context.Context, *DiscardMessagesRequest) (*DiscardMessagesResponse, error)
 	mustEmbedUnimplementedSubjectsServer()
 }
 
@@ -417,6 +432,9 @@ func (UnimplementedSubjectsServer) RetryParked(context.Context, *RetryParkedRequ
 }
 func (UnimplementedSubjectsServer) DiscardParked(context.Context, *DiscardParkedRequest) (*DiscardParkedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DiscardParked not implemented")
+}
+func (UnimplementedSubjectsServer) DiscardMessages(context.Context, *DiscardMessagesRequest) (*DiscardMessagesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DiscardMessages not implemented")
 }
 func (UnimplementedSubjectsServer) mustEmbedUnimplementedSubjectsServer() {}
 func (UnimplementedSubjectsServer) testEmbeddedByValue()                  {}
@@ -756,6 +774,24 @@ func _Subjects_DiscardParked_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Subjects_DiscardMessages_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DiscardMessagesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SubjectsServer).DiscardMessages(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Subjects_DiscardMessages_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SubjectsServer).DiscardMessages(ctx, req.(*DiscardMessagesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Subjects_ServiceDesc is the grpc.ServiceDesc for Subjects service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -826,6 +862,10 @@ var Subjects_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DiscardParked",
 			Handler:    _Subjects_DiscardParked_Handler,
+		},
+		{
+			MethodName: "DiscardMessages",
+			Handler:    _Subjects_DiscardMessages_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -63,7 +63,7 @@ func Main(args []string) int {
 func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer) int {
 	root := group("tessel", "Run subjects that keep their journals and commitments through any crash",
 		demoCommand(), devCommand(), serveCommand(), workCommand(), edgeCommand(), configCommand(), clusterCommand(), credentialCommand(),
-		subjectCommand(), commitmentCommand(), parkedCommand(), journalGroup(), feedCommand(),
+		subjectCommand(), commitmentCommand(), parkedCommand(), messageCommand(), journalGroup(), feedCommand(),
 		statusCommand(), hostCommand(), serverCommand(), roomsCommand(), upgradeCommand(), backupCommand(), lossCommand(), keysCommand(), benchCommand())
 	root.PersistentPreRunE = refuseEmptyFlags
 	root.Version = version()

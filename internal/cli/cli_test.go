@@ -45,7 +45,7 @@ func TestExitCodesAndMessages(t *testing.T) {
 		{"backup take - --timeout 100ms", exitUsage, "standard output"},
 		{"commitment list --state lost", exitUsage, "in-doubt"},
 		{"commitment cancel a/b/c 1", exitUsage, "reason"},
-		{"commitment resolve a/b/c 1 open --reason r", exitUsage, "fulfilled or cancelled"},
+		{"commitment resolve a/b/c 1 open --reason r", exitUsage, "fulfilled, cancelled or not-started"},
 		{"subject end-echo --all --reason r --timeout 100ms", exitUsage, "done twice"},
 		{"subject end-echo --all --reason r --yes --timeout 100ms", exitUsage, "one --kind"},
 		{"subject end-echo a/b/c --yes --timeout 100ms", exitUsage, "--reason"},

@@ -20,11 +20,13 @@ func commitmentCommand() *cobra.Command {
 func listCommitmentsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "list [SUBJECT]", Short: "List the commitments of a subject, or of the whole site", Args: cobra.MaximumNArgs(1),
-		Example: "  tessel commitment list --state in-doubt",
+		Example: "  tessel commitment list --state in-doubt\n  tessel commitment list --destination crane-14",
 	}
 	var request tesselv1.ListCommitmentsRequest
 	states := cmd.Flags().StringSlice("state", nil, "only these of open, in-doubt, fulfilled and cancelled")
 	readFilters := commitmentFilters(cmd, &request)
+	cmd.Flags().BoolVar(&request.Waiting, "waiting", false, "only those that could have started, and have not")
+	cmd.Flags().BoolVar(&request.ByDeadline, "by-deadline", false, "with --overdue or --due-before: the most overdue first")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if err := readFilters(); err != nil {
 			return err
@@ -51,6 +53,20 @@ func parseState(name string) tesselv1.CommitmentState {
 	return tesselv1.CommitmentState(tesselv1.CommitmentState_value[strings.ToUpper(strings.ReplaceAll(name, "-", "_"))])
 }
 
+const notStarted, rulingNames = "not-started", "fulfilled, cancelled or " + notStarted
+
+// parseFinding gives the state 0 for an unknown ruling.
+func parseFinding(name string) (_ tesselv1.CommitmentState, neverStarted bool) {
+	switch state := parseState(name); {
+	case state.Settled():
+		return state, false
+	case strings.EqualFold(strings.NewReplacer("_", "-", " ", "-").Replace(name), notStarted):
+		return tesselv1.CommitmentState_CANCELLED, true
+	default:
+		return 0, false
+	}
+}
+
 func describeCommitmentCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "describe SUBJECT ID", Short: "Say all that is known of a commitment", Args: cobra.ExactArgs(2)}
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
@@ -69,10 +85,10 @@ func cancelCommand() *cobra.Command {
 
 func resolveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "resolve SUBJECT ID fulfilled|cancelled --reason TEXT", Short: "Settle a commitment in doubt by your ruling, for good",
+		Use: "resolve SUBJECT ID fulfilled|cancelled|not-started --reason TEXT", Short: "Settle a commitment in doubt by your ruling, for good",
 		Args: cobra.MatchAll(cobra.ExactArgs(3), func(_ *cobra.Command, args []string) error {
-			if !parseState(args[2]).Settled() {
-				return fmt.Errorf("the ruling must be fulfilled or cancelled, not %q", args[2])
+			if state, _ := parseFinding(args[2]); state == 0 {
+				return fmt.Errorf("the ruling must be %s, not %q", rulingNames, args[2])
 			}
 			return nil
 		}),
@@ -86,7 +102,8 @@ func resolveCommand() *cobra.Command {
 	reportBy := cmd.Flags().String("report-by", "", "the acceptance's report_by when you looked into it; cancelling is refused after a later report (default: that of its first doubt)")
 	keepEcho := cmd.Flags().Bool("keep-echo", false, "with cancelled: the work failed, and lost steps may have acted on that, so what follows is put in doubt")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
-		request := &tesselv1.ResolveCommitmentRequest{Subject: args[0], Id: args[1], State: parseState(args[2]), By: *by, Reason: *reason, IdempotencyKey: *key}
+		request := &tesselv1.ResolveCommitmentRequest{Subject: args[0], Id: args[1], By: *by, Reason: *reason, IdempotencyKey: *key}
+		request.State, request.NotStarted = parseFinding(args[2])
 		request.ReleasedAt, request.EchoMs = *releasedAt, *echoMS
 		request.DismissContradiction, request.KeepsEcho = *dismiss, *keepEcho
 		if request.ReportBy, err = parseReportBy(*reportBy); err != nil {

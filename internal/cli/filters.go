@@ -16,6 +16,7 @@ func subjectFilters(cmd *cobra.Command, request *tesselv1.ListSubjectsRequest) {
 	cmd.Flags().StringVar(&request.Kind, "kind", "", "only this kind")
 	cmd.Flags().StringVar(&request.NamePrefix, "prefix", "", "only names that start with this")
 	cmd.Flags().StringVar(&request.NameContains, "contains", "", "only names that contain this, in any case")
+	cmd.Flags().StringArrayVar(&request.Labels, "label", nil, "only those with this label, as `NAME=VALUE`; repeat it for those that have several")
 }
 
 // commitmentFilters adds the flags that narrow a listing of commitments, and returns a function that reads them into request.
@@ -24,7 +25,7 @@ func commitmentFilters(cmd *cobra.Command, request *tesselv1.ListCommitmentsRequ
 	siteFlag(cmd, &request.Site, "the site")
 	flags.StringVar(&request.Key, "key", "", "only those with this idempotency key, or this chosen key")
 	flags.StringVar(&request.Action, "action", "", "only those for this action, or this target of the kind log")
-	flags.StringVar(&request.Destination, "destination", "", "only those for this destination")
+	flags.StringVar(&request.Destination, "destination", "", "only those for this destination; in a whole site with no --state, only the unsettled ones")
 	flags.StringVar(&request.Kind, "kind", "", "only those of subjects of this kind")
 	flags.StringVar(&request.NamePrefix, "prefix", "", "only those of subjects whose name, after site/kind/, starts with this")
 	flags.BoolVar(&request.Overdue, "overdue", false, "only those that are unsettled and past their deadline")

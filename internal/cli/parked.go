@@ -3,8 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -21,12 +19,14 @@ func parkedCommand() *cobra.Command {
 func listParkedCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list [SUBJECT]", Short: "List what is parked or set aside, for a subject or the whole site", Args: cobra.MaximumNArgs(1)}
 	var request tesselv1.ListParkedRequest
+	var filter parkedFilter
 	siteFlag(cmd, &request.Site, "the site")
+	filter.addFlags(cmd)
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		if len(args) > 0 {
 			request.Subject = args[0]
 		}
-		return emitAll(cmd, r, r.Parked(ctx, &request), render.ParkedLine, "Nothing is parked.")
+		return emitAll(cmd, r, filter.list(ctx, r, &request), render.ParkedLine, "Nothing is parked.")
 	})
 }
 
@@ -82,21 +82,4 @@ func parkedSubjects(ctx context.Context, r *remote, listing *tesselv1.ListParked
 		}
 	}
 	return subjects, nil
-}
-
-func discardParkedCommand() *cobra.Command {
-	var id uint64
-	cmd := &cobra.Command{
-		Use: "discard SUBJECT ID --reason TEXT", Short: "Give up a parked message, timer or request, for good",
-		Args: cobra.MatchAll(cobra.ExactArgs(2), func(_ *cobra.Command, args []string) (err error) {
-			if id, err = strconv.ParseUint(args[1], 10, 64); err != nil {
-				return fmt.Errorf("the id must be a number from tessel parked list, not %q", args[1])
-			}
-			return nil
-		}),
-	}
-	by, reason := signatureFlags(cmd)
-	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		return emitAnswer(ctx, r, r.API.DiscardParked, &tesselv1.DiscardParkedRequest{Subject: args[0], Id: id, By: *by, Reason: *reason}, render.Discarded)
-	})
 }

@@ -29,14 +29,14 @@ func retireCommand() *cobra.Command {
 	}
 	var listing tesselv1.ListSubjectsRequest
 	subjectFilters(cmd, &listing)
-	idle := cmd.Flags().String("idle", "", "only those with no tractor, whose last entry is from before this RFC 3339 time, or over this span ago, such as 720h")
+	idle := cmd.Flags().String("idle", "", "only those with no tractor and no due time, whose last entry is from before this RFC 3339 time, or over this span ago, such as 720h")
 	by, reason := byFlag(cmd), cmd.Flags().String("reason", "", "with --yes: why")
 	yes := cmd.Flags().Bool("yes", false, "retire them, which is final; without this, nothing is changed")
 	var request tesselv1.RetireSubjectRequest
 	cmd.Args = func(_ *cobra.Command, args []string) (err error) {
 		switch {
 		case len(args) > 0 && listing.SizeVT() > 0, len(args) == 0 && listing.Kind == "":
-			return errors.New("give either subjects, or --kind with any of --site, --prefix and --contains")
+			return errors.New("give either subjects, or --kind with any of --site, --prefix, --contains and --label")
 		case len(args) == 0 && *idle == "":
 			return errors.New("--kind needs --idle, such as --idle 720h, which keeps the subjects that are in use")
 		case *yes && strings.TrimSpace(*reason) == "":

@@ -42,6 +42,7 @@ type rulingRow struct {
 	abandonments       *uint64
 	reportBy           *timestamppb.Timestamp
 	state              tesselv1.CommitmentState
+	notStarted         bool
 	reason             string
 }
 
@@ -49,6 +50,9 @@ type rulingRow struct {
 func (r rulingRow) word() string {
 	if r.state == 0 {
 		return ""
+	}
+	if r.notStarted {
+		return notStarted
 	}
 	return render.State(r.state)
 }
@@ -191,7 +195,7 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 		}
 		return ""
 	}
-	row := rulingRow{subject: cell("subject"), id: cell("id"), key: cell("key"), state: defaults.state, reason: cmp.Or(cell("reason"), defaults.reason)}
+	row := rulingRow{subject: cell("subject"), id: cell("id"), key: cell("key"), state: defaults.state, notStarted: defaults.notStarted, reason: cmp.Or(cell("reason"), defaults.reason)}
 	if i := slices.Index(header, "key"); row.key != "" {
 		row.wholeKey = cells[i]
 	}
@@ -201,7 +205,7 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 		}
 	}
 	if word := cell("ruling"); word != "" {
-		row.state = parseState(word)
+		row.state, row.notStarted = parseFinding(word)
 	}
 	var badRelease, badEcho, badCount, badTime error
 	row.reportBy, badTime = parseReportBy(cell("report_by"))
@@ -217,8 +221,8 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 	}
 	// Other columns are ignored, unless one looks like a ruling under another name and disagrees.
 	other := slices.IndexFunc(cells[:min(len(cells), len(header))], func(text string) bool {
-		state := parseState(strings.TrimSpace(text))
-		return state.Settled() && state != row.state
+		state, neverStarted := parseFinding(strings.TrimSpace(text))
+		return state.Settled() && (state != row.state || neverStarted != row.notStarted)
 	})
 	switch {
 	case !utf8.ValidString(row.subject + row.id + row.key + row.reason):
@@ -236,13 +240,13 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 	case badCount != nil:
 		return row, fmt.Errorf("abandonments must be a whole number, not %.50q", cell("abandonments"))
 	case cell("ruling") != "" && !row.state.Settled():
-		return row, fmt.Errorf("the ruling must be fulfilled or cancelled, not %.50q", cell("ruling"))
+		return row, fmt.Errorf("the ruling must be %s, not %.50q", rulingNames, cell("ruling"))
 	// A blank among other rulings is more likely undecided than meant to take the default.
 	case cell("ruling") == "" && slices.Contains(header, "ruling"):
 		return row, errors.New("its ruling is empty; fill it in, or delete the row")
 	case !row.state.Settled():
 		return row, errors.New("it has no ruling; add a column named ruling, or give fulfilled or cancelled on the command line")
-	case defaults.state != 0 && row.state != defaults.state:
+	case defaults.state != 0 && row.word() != defaults.word():
 		return row, fmt.Errorf("it says %s, and the command line says otherwise", cell("ruling"))
 	case other >= 0 && !slices.Contains(header, "ruling"):
 		return row, fmt.Errorf("its column %s says %s; if that is the ruling, name the column ruling", header[other], cells[other])

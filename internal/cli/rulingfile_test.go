@@ -34,7 +34,7 @@ func TestAMistakeInAFileOfRulingsIsNamedWithItsLine(t *testing.T) {
 		"yard/log/a,1,cancelled\n":                     "line 1: there is no header",
 		"key,ruling,ruling\n":                          "line 1: two columns are named ruling",
 		"key,ruling\n\nK-1,\n":                         "line 3: its ruling is empty",
-		"key,ruling\nK-1,open\n":                       `line 2: the ruling must be fulfilled or cancelled, not "open"`,
+		"key,ruling\nK-1,open\n":                       `line 2: the ruling must be fulfilled, cancelled or not-started, not "open"`,
 		"key,ruling\nK-1,fulfilled\n":                  "line 2: it says fulfilled, and the command line says otherwise",
 		"key,state\nK-1,fulfilled\n":                   "line 2: its column state says fulfilled",
 		"key,reason\nK-1,K\xf6ln\n":                    "line 2: it is not UTF-8",

@@ -61,15 +61,16 @@ func (r *remote) tellRuling(one *ruling) error {
 	}
 	if r.json {
 		text, err := json.Marshal(struct {
-			Result  progress `json:"result"`
-			Line    int      `json:"line,omitempty"`
-			Subject string   `json:"subject,omitempty"`
-			ID      string   `json:"id,omitempty"`
-			Key     string   `json:"key,omitempty"`
-			Ruling  string   `json:"ruling"`
-			Code    string   `json:"code,omitempty"`
-			Error   string   `json:"error,omitempty"`
-		}{one.progress, one.line, c.GetSubject(), c.GetId(), c.GetIdempotencyKey(), one.state.String(), one.why.GetCode(), one.why.GetReason()})
+			Result     progress `json:"result"`
+			Line       int      `json:"line,omitempty"`
+			Subject    string   `json:"subject,omitempty"`
+			ID         string   `json:"id,omitempty"`
+			Key        string   `json:"key,omitempty"`
+			Ruling     string   `json:"ruling"`
+			NotStarted bool     `json:"not_started,omitempty"`
+			Code       string   `json:"code,omitempty"`
+			Error      string   `json:"error,omitempty"`
+		}{one.progress, one.line, c.GetSubject(), c.GetId(), c.GetIdempotencyKey(), one.state.String(), one.notStarted && one.state != 0, one.why.GetCode(), one.why.GetReason()})
 		if err != nil {
 			return err
 		}

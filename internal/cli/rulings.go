@@ -27,7 +27,7 @@ const rulingsAtOnce = 256
 
 func resolveManyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "resolve-many [fulfilled|cancelled] --dry-run|--yes", Args: cobra.MaximumNArgs(1),
+		Use: "resolve-many [fulfilled|cancelled|not-started] --dry-run|--yes", Args: cobra.MaximumNArgs(1),
 		Short: "Rule, for good, on the commitments in doubt that a CSV file lists, or make that file by filters",
 		Example: "  tessel commitment resolve-many --action crane --older-than 2h --dry-run --save rulings.csv   # then fill in each row\n" +
 			"  tessel commitment resolve-many --file rulings.csv --yes   # columns: subject,id,ruling,reason or key,ruling,reason",
@@ -47,9 +47,9 @@ func resolveManyCommand() *cobra.Command {
 			return err
 		}
 		if len(args) > 0 {
-			defaults.state = parseState(args[0])
+			defaults.state, defaults.notStarted = parseFinding(args[0])
 			if !defaults.state.Settled() {
-				return fmt.Errorf("the ruling must be fulfilled or cancelled, not %q", args[0])
+				return fmt.Errorf("the ruling must be %s, not %q", rulingNames, args[0])
 			}
 		}
 		filtered := filter.SizeVT() > (&tesselv1.ListCommitmentsRequest{Site: filter.Site}).SizeVT()
@@ -111,7 +111,7 @@ type ruling struct {
 func (r *ruling) fail(err error) { r.progress, r.why = failed, refusal.From(err) }
 
 func (r *ruling) request() *tesselv1.ResolveCommitmentRequest {
-	request := &tesselv1.ResolveCommitmentRequest{Subject: r.commitment.Subject, Id: r.commitment.Id, State: r.state, Reason: r.reason}
+	request := &tesselv1.ResolveCommitmentRequest{Subject: r.commitment.Subject, Id: r.commitment.Id, State: r.state, NotStarted: r.notStarted, Reason: r.reason}
 	request.IdempotencyKey, request.ReleasedAt, request.EchoMs = r.key, r.releasedAt, r.echoMS
 	if request.Abandonments = r.abandonments; r.state == tesselv1.CommitmentState_CANCELLED {
 		request.ReportBy = r.reportBy // It guards only a cancel.
@@ -129,7 +129,7 @@ func (r *ruling) plan(c *tesselv1.Commitment) {
 	switch first := cmp.Or(c.Settlement, c.PendingRuling); {
 	case outdated != nil:
 		r.fail(outdated)
-	case first != nil && first.State == r.state:
+	case first != nil && first.State == r.state && (first.NotStarted || !r.notStarted):
 		r.progress = already
 	case first != nil:
 		r.fail(refusal.New(refusal.WrongState, "%s is %s already, by %s: %s", c.Id, render.State(first.State), first.By, first.Reason))
@@ -245,7 +245,7 @@ func withoutRepeats(plan []*ruling) (kept []*ruling, _ error) {
 		switch first := firsts[next.commitment.GetId()]; {
 		case first == nil || next.commitment == nil:
 			firsts[next.commitment.GetId()], kept = next, append(kept, next)
-		case first.state != next.state:
+		case first.word() != next.word():
 			return nil, fmt.Errorf("nothing was ruled, because lines %d and %d rule differently on commitment %s", first.line, next.line, next.commitment.Id)
 		}
 	}

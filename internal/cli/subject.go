@@ -29,12 +29,20 @@ func subjectCommand() *cobra.Command {
 func listSubjectsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "list", Short: "List a site's subjects, without waking any", Args: cobra.NoArgs,
-		Example: "  tessel subject list --kind log --prefix tractor-",
+		Example: "  tessel subject list --kind log --prefix tractor-\n  tessel subject list --label vessel=aurora --late --all-sites",
 	}
 	var request tesselv1.ListSubjectsRequest
 	subjectFilters(cmd, &request)
 	cmd.Flags().StringVar(&request.Host, "host", "", "only those that this server, worker or tractor holds")
 	cmd.Flags().BoolVar(&request.Rejected, "rejected", false, "only those that have rejected steps")
+	cmd.Flags().BoolVar(&request.Late, "late", false, "only those that are past their due time, the most overdue first")
+	cmd.Flags().BoolVar(&request.AllSites, "all-sites", false, "every site that the server knows; the command fails at the end if one did not answer")
+	dueBefore := cmd.Flags().String("due-before", "", "only those that are due before this RFC 3339 time, or within this span, such as 15m")
+	cmd.MarkFlagsMutuallyExclusive("site", "all-sites")
+	cmd.PreRunE = func(*cobra.Command, []string) (err error) {
+		request.DueBefore, err = parseMoment("--due-before", *dueBefore, ahead)
+		return err
+	}
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		return emitAll(cmd, r, r.Subjects(ctx, &request), render.SubjectLine, "No subjects.")
 	})

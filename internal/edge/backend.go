@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // describedItems ends the lists of a provisional description.
@@ -158,6 +159,7 @@ func (l *ledger) describe() *tesselv1.Description {
 		Subject: l.Subject, Epoch: image.Authority.Epoch, Holder: l.self, Run: l.run, Position: image.Position, Hash: image.Hash,
 		Owes: front(image.Commitments), OwesCount: uint32(len(image.Commitments)), Timers: front(image.Timers),
 		Inbox: front(stock.Items), InboxCount: uint32(len(stock.Items)), ProvisionalCount: l.backlogSteps(), ActionWait: l.actionWait(),
+		Labels: shard.LabelMap(image.Labels), Due: image.Labels.GetDue(),
 	}
 }
 

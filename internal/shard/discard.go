@@ -60,6 +60,7 @@ func (ob *outboxStore) discard(h *head, q queue, req *tesselv1.DiscardMessagesRe
 		MayHaveArrived: ob.mayHaveSetOut(q, first), By: strings.Clone(req.By), Reason: strings.Clone(req.Reason),
 	}
 	ob.dropParcels(h, q, ends, parcels, next)
+	ob.applied.Outgoing = append(ob.applied.Outgoing, q.exported())
 	key := slices.Concat(q.discardsKey().number(req.Through), placeOf(first.Position, first.Index), placeOf(last.Position, last.Index))
 	if ob.write(key, discarded); !h.Retired {
 		ob.inboxes.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Discarded{Discarded: discarded}})

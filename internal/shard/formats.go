@@ -140,6 +140,8 @@ const (
 	lateMessagesMayBeDropped rule = DropsLateMessages
 	// An operator may discard undelivered messages, and a retired subject keeps who discarded its parked work.
 	discardsAreRecorded rule = 7
+	// A ruling may say that an action never started.
+	rulingsMayFindNoStart rule = 7
 )
 
 // Runs, moves and trials.

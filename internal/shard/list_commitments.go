@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
 // listCommitments takes a key in full, and knows of overdue only as due_before.
@@ -263,7 +264,7 @@ func (l *commitmentPager) add(key rowKey, row *commitment.Record) bool {
 			return l.stopAt(key, unread, progressed)
 		}
 	}
-	return !wanted || gather(&l.room, &l.found, l.explained(l.h, c)) || l.endBefore(key)
+	return !wanted || gather(&l.room, &l.found, withWaitsStart(l.explained(l.h, c), row)) || l.endBefore(key)
 }
 
 // openedAt returns the time of the entry that opened a commitment. For an older row it reads that entry, and counts it against a listing's effort.
@@ -315,4 +316,15 @@ func passes(c *tesselv1.Commitment, q *tesselv1.ListCommitmentsRequest) bool {
 	}
 	deadline := c.Promise.GetDeadline()
 	return q.GetDueBefore() == nil || !c.State.Settled() && deadline != nil && deadline.AsTime().Before(q.DueBefore.AsTime())
+}
+
+// withWaitsStart takes a commitment that has been explained, whose wait is therefore its own.
+func withWaitsStart(c *tesselv1.Commitment, row *commitment.Record) *tesselv1.Commitment {
+	if c.Wait != nil && row.OpenedUnixNs != 0 {
+		c.Wait.Since = timestamppb.New(time.Unix(0, row.OpenedUnixNs))
+		if earliest := c.Promise.GetEarliestStart(); earliest.AsTime().After(c.Wait.Since.AsTime()) {
+			c.Wait.Since = earliest
+		}
+	}
+	return c
 }

@@ -49,7 +49,7 @@ type Applied struct {
 	RunEnded bool
 	// Claims lists the new claims that found their queues empty.
 	Claims []LoneClaim
-	// Outgoing lists the other outgoing queues that were empty and no longer are, and those for keys that grew.
+	// Outgoing lists the other outgoing queues that were empty and no longer are, those for keys that grew, and those that lost messages to a discard.
 	Outgoing []Queue
 	// Sealed lists the new segments.
 	Sealed []*pb.Segment

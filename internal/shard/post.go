@@ -64,6 +64,10 @@ func (m *Machine) postNote(p *pb.Post) *pb.Result {
 		if news && item.Ruling.Settlement.State == tesselv1.CommitmentState_CANCELLED && m.follows(reportsAreNotOvertaken) && m.commitments.heldForReport(h, row.Commitment) {
 			news, refused = false, wrongState("commitment %s cannot be cancelled, since a report on it waits for its holder", id)
 		}
+		if news {
+			refused = m.checkNotStarted(h, row.Commitment, item.Ruling.Settlement)
+			news = refused == nil
+		}
 	default:
 		news, refused = commitment.JudgeWish(row.Commitment)
 	}
@@ -84,6 +88,7 @@ func (m *Machine) postNote(p *pb.Post) *pb.Result {
 // judgeReport says whether evidence is news, by whichever route it came, and leaves it as the inbox should have it.
 func (m *Machine) judgeReport(h *head, row *commitment.Record, item *tesselv1.InboxItem_Report) (bool, *tesselv1.Refusal) {
 	c := row.Commitment
+	m.commitments.noteStart(row, item.Report)
 	if outside := item.Report.GetOutside(); outside != nil {
 		return m.judgeOutside(h, row, outside), nil
 	}

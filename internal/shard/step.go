@@ -258,6 +258,7 @@ func (m *Machine) commit(d *draft, link Link) {
 	if d.taken != nil {
 		m.commitments.keepDroppedAnswer(d)
 		m.commitments.noteTakenAgreement(d)
+		m.commitments.noteTakenStart(d)
 	}
 	if entry.EchoMs > 0 || entry.EndsEcho != nil {
 		m.noteStepsEcho(d)

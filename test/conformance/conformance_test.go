@@ -26,6 +26,7 @@ func TestAKindConforms(t *testing.T) {
 			startRig(t, command).each(map[string]func(rig){
 				"events": events, "refusals": refusals, "bad input": badInput, "messages": messages, "parking": parking, "timers": timers,
 				"endings": endings, "keys": keys, "terms": terms, "restart": restart, "retiring": retiring, "long actions": longActions,
+				"labels": labels, "not started": notStarted,
 			})
 		})
 	}
@@ -173,6 +174,13 @@ func retiring(r rig) {
 	r.run(script{Notes: []string{"last"}, Retire: true})
 	require.Equal(r, "retired", r.try(script{}).Refusal.GetCode())
 	require.Equal(r, []string{"last"}, r.notes())
+	ended := r.subject
+	r.subject = "yard/probe/late"
+	r.await("a late message to be dropped", func() bool { // The shard hears of the kind's rule within a second of its host's start.
+		r.run(script{Tell: []later{{Name: ended}}})
+		d, _ := r.client.API().Describe(r.Context(), &tesselv1.DescribeRequest{Subject: ended})
+		return d.GetDroppedMessages() > 0
+	})
 }
 
 func longActions(r rig) {
@@ -190,4 +198,32 @@ func longActions(r rig) {
 	})
 	require.Equal(r, "true false OUTSIDE_REPORT arrived", r.outcome(id))
 	require.Len(r, vehicle.calls(), 1)
+}
+
+func labels(r rig) {
+	awaitLate := func(count int, label string) (page *tesselv1.SubjectPage) {
+		r.await("the listing", func() bool {
+			page, _ = r.client.API().ListSubjects(r.Context(), &tesselv1.ListSubjectsRequest{Labels: []string{label}, Late: true})
+			return page != nil && len(page.Subjects) == count
+		})
+		return page
+	}
+	r.run(script{Labels: map[string]string{"vessel": "é😀", "bay": "7"}, Due: new(-hour)})
+	require.Equal(r, "handler_failed", r.try(script{Labels: map[string]string{"no name": "x"}}).Refusal.GetCode())
+	r.run(script{Labels: map[string]string{"bay": "", "lane": "2"}})
+	found := awaitLate(1, "lane=2").Subjects[0]
+	require.Equal(r, []any{r.subject, map[string]string{"vessel": "é😀", "lane": "2"}, "as asked"}, []any{found.Subject, found.Labels, found.Due.Reason})
+	r.run(script{Due: new(0)})
+	awaitLate(0, "vessel=é😀")
+}
+
+func notStarted(r rig) {
+	id := r.owe(order{URL: r.target(nil, http.StatusBadGateway).url, Unchecked: true})
+	r.await("the ruling to be taken", func() bool {
+		_, err := r.client.API().ResolveCommitment(r.Context(), &tesselv1.ResolveCommitmentRequest{
+			Subject: r.subject, Id: id, State: tesselv1.CommitmentState_CANCELLED, NotStarted: true, By: "kim", Reason: "it never came",
+		})
+		return err == nil
+	})
+	require.Equal(r, id, r.awaitNote("never started "))
 }

@@ -15,14 +15,17 @@ import (
 
 // script is the data of the probe's one command, "run". Spans are milliseconds from the step's time.
 type script struct {
-	Notes        []string `json:"notes,omitempty"`
-	Refuse       string   `json:"refuse,omitempty"`
-	Fail         bool     `json:"fail,omitempty"`
-	Tell         []later  `json:"tell,omitempty"`
-	Timers       []later  `json:"timers,omitempty"`
-	CancelTimers []string `json:"cancelTimers,omitempty"`
-	Owe          []order  `json:"owe,omitempty"`
-	Retire       bool     `json:"retire,omitempty"`
+	Notes        []string          `json:"notes,omitempty"`
+	Refuse       string            `json:"refuse,omitempty"`
+	Fail         bool              `json:"fail,omitempty"`
+	Tell         []later           `json:"tell,omitempty"`
+	Timers       []later           `json:"timers,omitempty"`
+	CancelTimers []string          `json:"cancelTimers,omitempty"`
+	Owe          []order           `json:"owe,omitempty"`
+	Retire       bool              `json:"retire,omitempty"`
+	Labels       map[string]string `json:"labels,omitempty"`
+	// Due clears the due time if it is 0.
+	Due *int `json:"due,omitempty"`
 	// Harm has a child exit, hang or write rubbish.
 	Harm string `json:"harm,omitempty"`
 }
@@ -38,6 +41,7 @@ type order struct {
 	URL           string `json:"url"`
 	Harmless      bool   `json:"harmless,omitempty"`
 	Long          bool   `json:"long,omitempty"`
+	Unchecked     bool   `json:"unchecked,omitempty"`
 	Key           string `json:"key,omitempty"`
 	Deadline      int    `json:"deadline,omitempty"`
 	NotBefore     int    `json:"notBefore,omitempty"`
@@ -58,11 +62,12 @@ type reply struct {
 }
 
 var (
-	probe = tessel.Define[notebook]("probe")
+	probe = tessel.Define[notebook]("probe", tessel.DropsLateMessages())
 	noted = tessel.Event(probe, "noted", func(n *notebook, note string) { n.Notes = append(n.Notes, note) })
 	call  = tessel.Action(probe, "call", settled).OnOverdue(func(d *tessel.Decision, _ notebook, o tessel.Owed[string]) { noted.Record(d, "overdue "+o.ID) })
 	sense = tessel.Action(probe, "sense", settled).Harmless()
 	drive = tessel.Action(probe, "drive", settled).ReportsWithin(time.Hour)
+	throw = tessel.Action(probe, "throw", settled)
 	run   *tessel.CommandType[script, reply]
 )
 
@@ -70,6 +75,9 @@ func init() { run = tessel.CommandWithReply(probe, "run", runScript) }
 
 func settled(d *tessel.Decision, _ notebook, o tessel.Outcome[string]) {
 	noted.Record(d, fmt.Sprintf("settled %s: %v %v %v %s", o.ID, o.Fulfilled, o.Expired, o.Basis, o.Answer))
+	if o.NotStarted {
+		noted.Record(d, "never started "+o.ID)
+	}
 }
 
 func runScript(d *tessel.Decision, n notebook, s script) (reply, error) {
@@ -88,6 +96,12 @@ func runScript(d *tessel.Decision, n notebook, s script) (reply, error) {
 	r := reply{Notes: len(n.Notes), Name: d.Name(), OnBoard: d.OnBoard()}
 	for _, o := range s.Owe {
 		r.IDs = append(r.IDs, o.owe(d, r.IDs))
+	}
+	for name, value := range s.Labels {
+		d.Label(name, value)
+	}
+	if s.Due != nil {
+		d.Due(fromNow(d, *s.Due), "as asked")
 	}
 	if s.Retire {
 		d.Retire()
@@ -116,10 +130,13 @@ func (o order) owe(d *tessel.Decision, earlier []string) string {
 		terms = append(terms, tessel.After(earlier[len(earlier)-1]))
 	}
 	action := call
-	if o.Harmless {
+	switch {
+	case o.Harmless:
 		action = sense
-	} else if o.Long {
+	case o.Long:
 		action = drive
+	case o.Unchecked:
+		action = throw
 	}
 	id := action.Owe(d, o.URL, terms...)
 	if o.Cancel {
@@ -130,7 +147,8 @@ func (o order) owe(d *tessel.Decision, earlier []string) string {
 
 func boundProbe() (tessel.Hostable, error) {
 	checked := tessel.Performer[string]{Address: "the crane", Do: post(""), Check: post("?check")}
-	return probe.Bind(call.With(checked), drive.With(checked), sense.With(tessel.Performer[string]{Do: post("")}))
+	unchecked := tessel.Performer[string]{Do: post("")}
+	return probe.Bind(call.With(checked), drive.With(checked), sense.With(unchecked), throw.With(unchecked))
 }
 
 func post(query string) func(context.Context, tessel.Call[string]) ([]byte, error) {

@@ -70,6 +70,7 @@ var access = map[string]pki.Role{
 	tesselv1.Subjects_EndEcho_FullMethodName:           pki.Operate,
 	tesselv1.Subjects_RetryParked_FullMethodName:       pki.Operate,
 	tesselv1.Subjects_DiscardParked_FullMethodName:     pki.Operate,
+	tesselv1.Subjects_DiscardMessages_FullMethodName:   pki.Operate,
 	tesselv1.Admin_DrainServer_FullMethodName:          pki.Operate,
 	tesselv1.Admin_UndrainServer_FullMethodName:        pki.Operate,
 	tesselv1.Admin_RemoveServer_FullMethodName:         pki.Operate,

@@ -71,6 +71,8 @@ func checkRuling(req *tesselv1.ResolveCommitmentRequest) *tesselv1.Refusal {
 		return refusal.New(refusal.Invalid, "idempotency_key has %d bytes, which is more than any key", len(req.IdempotencyKey))
 	}
 	switch {
+	case req.NotStarted && (req.State != tesselv1.CommitmentState_CANCELLED || req.KeepsEcho || req.DismissContradiction):
+		return refusal.New(refusal.Invalid, "not_started needs the state CANCELLED, and takes neither keeps_echo nor dismiss_contradiction")
 	case req.DryRun && (req.By != "" || req.DismissContradiction):
 		return refusal.New(refusal.Invalid, "a dry run takes neither by nor dismiss_contradiction")
 	case req.DryRun:

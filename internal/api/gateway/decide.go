@@ -54,7 +54,7 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 	if refused := checkRuling(req); refused != nil {
 		return nil, refused
 	}
-	settlement := &tesselv1.Settlement{State: req.State, Basis: tesselv1.Basis_RULING, By: req.By, Reason: req.Reason, KeepsEcho: req.KeepsEcho}
+	settlement := &tesselv1.Settlement{State: req.State, Basis: tesselv1.Basis_RULING, By: req.By, Reason: req.Reason, KeepsEcho: req.KeepsEcho, NotStarted: req.NotStarted}
 	if req.DismissContradiction {
 		return s.dismiss(ctx, req, settlement)
 	}
@@ -72,6 +72,9 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 			}
 			if err := checkWaitingReport(seen.GetCommitment()); err != nil {
 				return err
+			}
+			if refused := commitment.CheckNotStarted(seen.GetCommitment()); req.NotStarted && refused != nil {
+				return refused
 			}
 			if req.ReleasedAt != 0 || !seen.HandBacksUnnoted {
 				return nil

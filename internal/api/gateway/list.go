@@ -22,11 +22,17 @@ func (s *service) ListCommitments(ctx context.Context, req *tesselv1.ListCommitm
 		return nil, refused
 	}
 	req = s.spellOut(req, at.Name)
+	unwanted := func(c *tesselv1.Commitment) bool {
+		return len(req.States) > 0 && !slices.Contains(req.States, c.State) || commitment.FailsNewerFilters(c, req) || req.Waiting && commitment.TooEarly(c.Promise, s.clock.Now())
+	}
+	if req.ByDeadline {
+		return at.listByDeadline(ctx, req, unwanted)
+	}
 	commitments, next, err := fillPage(at, first, last, req, func(from shard, token string, limit uint32) ([]*tesselv1.Commitment, string, error) {
 		part := req.CloneVT()
 		part.PageToken, part.Limit = token, limit
 		answer, err := from.query(ctx, &pb.Query{Query: &pb.Query_Commitments{Commitments: part}})
-		found := slices.DeleteFunc(answer.GetCommitments().GetCommitments(), func(c *tesselv1.Commitment) bool { return commitment.FailsNewerFilters(c, req) })
+		found := slices.DeleteFunc(answer.GetCommitments().GetCommitments(), unwanted)
 		return found, answer.GetCommitments().GetNextPageToken(), err
 	})
 	if err != nil {

@@ -57,7 +57,7 @@ func (s *service) ReportCommitment(ctx context.Context, req *tesselv1.ReportComm
 		return nil, err
 	} else if c != nil {
 		// No step records a report that agrees with a settlement, and that may yet be rejected.
-		if provisional && c.State.Settled() && c.Settlement.Basis != tesselv1.Basis_OUTSIDE_REPORT {
+		if provisional && c.State.Settled() && c.Settlement.Basis != tesselv1.Basis_OUTSIDE_REPORT || commitment.ShowsStart(c, report) != nil {
 			if err := board.Keep(ctx, report); err != nil {
 				return nil, err
 			}
@@ -106,7 +106,7 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 		outside.Stray = true
 		s.monitor.noteStray(subject, report)
 	}
-	if err == nil && (commitment.OnOutsideReport(first, outside, format) != nil || commitment.BearsOutCancel(first, outside, format) && !seen.Reassured) {
+	if err == nil && (commitment.OnOutsideReport(first, outside, format) != nil || commitment.BearsOutCancel(first, outside, format) && !seen.Reassured || commitment.ShowsStart(first, report) != nil) {
 		post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}}
 		err = s.command(ctx, subject, &pb.Command{Command: &pb.Command_Post{Post: post}})
 	}

@@ -113,6 +113,9 @@ func (s *service) spellOut(req *tesselv1.ListCommitmentsRequest, site string) *t
 	if req.Key != "" {
 		req.Key = subject.FullKey(site, req.Key)
 	}
+	if req.Waiting && len(req.States) == 0 {
+		req.States = []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN}
+	}
 	// Settled work is indexed by no destination, so it is listed only if it is asked for.
 	if req.Destination != "" && len(req.States) == 0 && req.Subject == "" && req.Key == "" && !req.Contradicted {
 		req.States = []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT}

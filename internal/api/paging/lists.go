@@ -2,9 +2,14 @@ package paging
 
 import (
 	"context"
+	"fmt"
 	"iter"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // Commitments yields every commitment that a listing matches.
@@ -27,14 +32,27 @@ func (r Reader) Parked(ctx context.Context, first *tesselv1.ListParkedRequest) i
 	})
 }
 
-// Subjects yields every subject that a listing matches.
+// Subjects yields every subject that a listing matches. If some site was not reached, it ends with an error that names it.
 func (r Reader) Subjects(ctx context.Context, first *tesselv1.ListSubjectsRequest) iter.Seq2[*tesselv1.SubjectSummary, error] {
-	return items(first.PageToken, func(token string) ([]*tesselv1.SubjectSummary, string, error) {
-		request := first.CloneVT()
-		request.PageToken = token
-		page, err := Call(ctx, r.Timeout, r.API.ListSubjects, request)
-		return page.GetSubjects(), page.GetNextPageToken(), err
-	})
+	return func(yield func(*tesselv1.SubjectSummary, error) bool) {
+		unreached := map[string]string{}
+		for summary, err := range items(first.PageToken, func(token string) ([]*tesselv1.SubjectSummary, string, error) {
+			request := first.CloneVT()
+			request.PageToken = token
+			page, err := Call(ctx, r.Timeout, r.API.ListSubjects, request)
+			for _, site := range page.GetUnreached() {
+				unreached[site.Site] = fmt.Sprintf("%s (%s)", site.Site, site.Reason)
+			}
+			return page.GetSubjects(), page.GetNextPageToken(), err
+		}) {
+			if !yield(summary, err) || err != nil {
+				return
+			}
+		}
+		if len(unreached) > 0 {
+			yield(nil, refusal.New(refusal.Unavailable, "the list may lack subjects of %s", strings.Join(slices.Sorted(maps.Values(unreached)), ", and of ")))
+		}
+	}
 }
 
 // Rejected yields the steps of a subject that its tractor recorded and the site rejected.

@@ -181,6 +181,9 @@ func settlement(s *tesselv1.Settlement) string {
 	if s.KeepsEcho {
 		basis += " that keeps the echo"
 	}
+	if s.NotStarted {
+		basis += " that it never started"
+	}
 	return because(fmt.Sprintf("%s (%s, by %s)", State(s.State), basis, Text(s.By)), s.Reason)
 }
 

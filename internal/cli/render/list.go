@@ -19,5 +19,11 @@ func SubjectLine(s *tesselv1.SubjectSummary) string {
 	if s.RejectedCount > 0 {
 		line += fmt.Sprintf(", %d rejected", s.RejectedCount)
 	}
+	if s.Due != nil {
+		line += "; due " + due(s.Due)
+	}
+	if len(s.Labels) > 0 {
+		line += "  [" + labels(s.Labels) + "]"
+	}
 	return line
 }

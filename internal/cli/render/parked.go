@@ -11,6 +11,11 @@ import (
 // ParkedLine shows a parked item in a list.
 func ParkedLine(p *tesselv1.Parked) string { return Text(p.Subject) + "  " + parked(p) }
 
+// ParkedItem is ParkedLine without how the item stands.
+func ParkedItem(p *tesselv1.Parked) string {
+	return fmt.Sprintf("%s  %d  %s", Text(p.Subject), p.Id, inboxItem(p.Item))
+}
+
 func parked(p *tesselv1.Parked) string {
 	if p.SetAside {
 		return Text(p.Failure.GetReason())

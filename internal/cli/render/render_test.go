@@ -24,6 +24,8 @@ func fill(m protoreflect.Message, choice int) {
 			continue
 		}
 		switch kind := field.Kind(); {
+		case field.IsMap():
+			m.Mutable(field).Map().Set(protoreflect.ValueOf(hostile).MapKey(), protoreflect.ValueOf(hostile))
 		case kind == protoreflect.MessageKind && field.IsList():
 			fill(m.Mutable(field).List().AppendMutable().Message(), choice)
 		case kind == protoreflect.MessageKind:
@@ -51,12 +53,15 @@ func requireSafe[M proto.Message](t *testing.T, m M, choice int, words func(M) s
 }
 
 func TestNoFieldCanActOnTheTerminal(t *testing.T) {
-	for choice := range 10 {
+	for choice := range 16 {
 		requireSafe(t, &tesselv1.Description{}, choice, Description)
 		requireSafe(t, &tesselv1.SubjectState{}, choice, SubjectState)
 		requireSafe(t, &tesselv1.Receipt{}, choice, Receipt)
 		requireSafe(t, &tesselv1.Decided{}, choice, Decided)
 		requireSafe(t, &tesselv1.Commitment{}, choice, CommitmentLine)
+		requireSafe(t, &tesselv1.SubjectSummary{}, choice, SubjectLine)
+		requireSafe(t, &tesselv1.Parked{}, choice, ParkedItem)
+		requireSafe(t, &tesselv1.DiscardMessagesResponse{}, choice, DiscardedMessages)
 	}
 }
 

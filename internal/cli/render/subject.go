@@ -55,6 +55,8 @@ func describe(d *tesselv1.Description, title string) string {
 		s.add("held by", fmt.Sprintf("%s, in epoch %d", host(d.Holder), d.Epoch))
 	}
 	s.add("pinned to", Text(d.PinnedTo))
+	s.add("labels", labels(d.Labels))
+	s.add("due", due(d.Due))
 	s.add("tractor", tractor(d)...)
 	s.add("actions", actionWait(d.ActionWait))
 	s.add("head", fmt.Sprintf("position %d, hash %x", d.Position, d.Hash))
@@ -68,6 +70,9 @@ func describe(d *tesselv1.Description, title string) string {
 		return fmt.Sprintf("%s  %s  %s", Text(c.Id), State(c.State), purpose(c))
 	})...)
 	s.add("undelivered", undelivered(d)...)
+	s.add("refused", list(d.RefusedMessages, 0, refusedMessage)...)
+	s.add("discarded", append(list(d.DiscardedMessages, 0, discardedMessages), list(d.DiscardedParked, 0, discardedParked)...)...)
+	s.add("dropped", counted(d.DroppedMessages, "late messages: %d"))
 	s.add("parked", list(d.Parked, d.ParkedCount, parked)...)
 	s.add("inbox", list(d.Inbox, d.InboxCount, func(item *tesselv1.InboxItem) string {
 		return fmt.Sprintf("%d  %s", item.Sequence, inboxItem(item))
@@ -141,6 +146,9 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 	}
 	for _, t := range e.Timers {
 		facts = append(facts, "timer "+timer(t))
+	}
+	if facts = append(facts, labelFacts(e)...); e.Discarded != nil {
+		facts = append(facts, discardedMessages(e.Discarded))
 	}
 	for _, ruling := range e.OvertakenRulings {
 		facts = append(facts, overtakenRuling(ruling))
@@ -219,6 +227,8 @@ func inboxItem(item *tesselv1.InboxItem) string {
 		return "ruling on commitment " + Text(what.Ruling.GetCommitment()) + ": " + settlement(what.Ruling.GetSettlement())
 	case *tesselv1.InboxItem_OvertakenRuling:
 		return overtakenRuling(what.OvertakenRuling)
+	case *tesselv1.InboxItem_Discarded:
+		return discardedMessages(what.Discarded)
 	case *tesselv1.InboxItem_Cancel:
 		return because("wish to cancel commitment "+Text(what.Cancel.GetCommitment()), what.Cancel.GetReason())
 	case *tesselv1.InboxItem_EndEcho:

@@ -29,6 +29,7 @@ func stalledWarnings(s *tesselv1.Stalled) (warnings []string) {
 	add(s.GetFailedHandlers(), "a commitment's handler fails", "commitments' handlers fail", s.GetFailedHandlerExample(), list)
 	add(s.GetStuckQueues(), "a queue of messages does not move", "queues of messages do not move", s.GetStuckQueueExample(), "see tessel subject describe")
 	add(s.GetInDoubt(), "a commitment is in doubt", "commitments are in doubt", s.GetInDoubtExample(), "see tessel commitment list --state in-doubt")
+	add(s.GetLate(), "a subject is late", "subjects are late", s.GetLateExample(), "see tessel subject list --late")
 	add(s.GetContradicted(), "a settlement was contradicted in the last day", "settlements were contradicted in the last day", s.GetContradictedExample(),
 		"see tessel commitment describe, and then resolve --dismiss-contradiction")
 	add(s.GetAshore(), "a subject owes an on-board action, and is not on a tractor", "subjects owe on-board actions, and are not on tractors", s.GetAshoreExample(),

@@ -152,7 +152,7 @@ func RetryIsDue(c *tesselv1.Commitment, retry *tesselv1.HandlerRetry) bool {
 
 // OnRuling applies an operator's ruling to an unsettled commitment.
 func OnRuling(c *tesselv1.Commitment, ruling *tesselv1.Ruling) *Change {
-	if !takesRuling(c) {
+	if !takesRuling(c) || startedSince(c, ruling) {
 		return nil
 	}
 	return settling(c.Id, ruling.Settlement)

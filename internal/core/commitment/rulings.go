@@ -21,7 +21,7 @@ func takesRuling(c *tesselv1.Commitment) bool {
 }
 
 func sameRuling(a, b *tesselv1.Settlement) bool {
-	return a.State == b.State && a.By == b.By && a.Reason == b.Reason && a.KeepsEcho == b.KeepsEcho
+	return a.State == b.State && a.By == b.By && a.Reason == b.Reason && a.KeepsEcho == b.KeepsEcho && a.NotStarted == b.NotStarted
 }
 
 // contradicts reports whether evidence of an ending is the first against a ruling.
@@ -63,7 +63,7 @@ func CrossedWork(c *tesselv1.Commitment, by string) *tesselv1.Settlement {
 
 // BearsOutCancel reports whether a report says that work has failed which a ruling has cancelled. c may be nil.
 func BearsOutCancel(c *tesselv1.Commitment, report *tesselv1.OutsideReport, format uint32) bool {
-	return format >= ShowsCrossedRulings && Settled.Has(c) && ruled(c) && cancels(c.Settlement) && BearingOf(c, report, format) == Agrees
+	return format >= ShowsCrossedRulings && Settled.Has(c) && ruled(c) && cancels(c.Settlement) && !c.Settlement.NotStarted && BearingOf(c, report, format) == Agrees
 }
 
 // CheckFirstRuling refuses a ruling on a commitment that has another, applied or pending. A repeat passes.

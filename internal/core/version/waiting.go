@@ -19,6 +19,9 @@ var gainsOf7 = []string{
 	"A rejected hand-back counts only for its own release, even after damage to the spool and a takeover.",
 	"A ruling that is overtaken is in the journal. Until then it shows only as a contradiction, and only if it disagrees.",
 
+	// Jobs.
+	"Labels and due times, the ruling `not-started`, `message discard`, kinds that drop late messages, and refusals that show on their senders.",
+
 	// Snapshots.
 	"A snapshot names its build, and hosts tell each other of a changed `apply`. Until then each checks every snapshot that it loads, and `subject replay` is refused.",
 

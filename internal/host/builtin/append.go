@@ -51,7 +51,7 @@ func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 }
 
 func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Output) {
-	out.Events, out.Retire = request.Events, request.Retire
+	out.Events, out.Retire, out.Labels, out.Due = request.Events, request.Retire, kind.LabelsOf(request.Labels), request.Due
 	for _, call := range request.Commitments {
 		promise := &tesselv1.Promise{
 			Action: call.Target, Destination: call.Destination, Data: call.Data, Key: call.Key, Deadline: call.Deadline, Repeat: s.kind.repeats[call.Target],
@@ -74,8 +74,11 @@ func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Ou
 }
 
 func (l *logKind) check(request *tesselv1.Append) error {
-	if len(request.Events) == 0 && len(request.Commitments) == 0 && !request.Retire {
+	if len(request.Events) == 0 && len(request.Commitments) == 0 && !request.Retire && len(request.Labels) == 0 && request.Due == nil {
 		return errors.New("it has no events and no commitments")
+	}
+	if err := cmp.Or(subject.CheckLabels(kind.LabelsOf(request.Labels)), checkDue(request.Due)); err != nil {
+		return err
 	}
 	for i, event := range request.Events {
 		if err := checkEvent(event); err != nil {
@@ -87,8 +90,16 @@ func (l *logKind) check(request *tesselv1.Append) error {
 			return fmt.Errorf("commitments[%d]: %w", i, err)
 		}
 	}
-	known := tesselv1.Append{Events: request.Events, ExpectedPosition: request.ExpectedPosition, Commitments: request.Commitments, Retire: request.Retire}
+	known := tesselv1.Append{Events: request.Events, ExpectedPosition: request.ExpectedPosition, Commitments: request.Commitments, Retire: request.Retire, Labels: request.Labels, Due: request.Due}
 	return checkKnown(request.SizeVT(), known.SizeVT())
+}
+
+func checkDue(due *tesselv1.Due) error {
+	if due == nil {
+		return nil
+	}
+	known := tesselv1.Due{By: due.By, Reason: due.Reason}
+	return cmp.Or(subject.CheckDue(due), checkKnown(due.SizeVT(), known.SizeVT()))
 }
 
 func checkEvent(event *tesselv1.Event) error {

@@ -31,7 +31,7 @@ func owedOf(c *tesselv1.Commitment) *owed {
 func outcomeOf(c *tesselv1.Commitment) *outcome {
 	end := c.Settlement
 	return &outcome{
-		Fulfilled: end.GetState() == tesselv1.CommitmentState_FULFILLED, Expired: kind.Expired(c),
+		Fulfilled: end.GetState() == tesselv1.CommitmentState_FULFILLED, Expired: kind.Expired(c), NotStarted: end.GetNotStarted(),
 		Basis: end.GetBasis().String(), By: end.GetBy(), Reason: end.GetReason(), Answer: string(end.GetData()),
 	}
 }

@@ -85,6 +85,9 @@ func (k *childKind) read(got *answer, in *input, out *kind.Output) error {
 		return errors.New("the app gave no state")
 	}
 	out.Reply, out.Cancels, out.Retire = []byte(got.Reply), got.Cancels, got.Retire
+	if out.Labels = kind.LabelsOf(got.Labels); got.Due != nil {
+		out.Due = &tesselv1.Due{By: timestampOf(got.Due.By), Reason: got.Due.Reason}
+	}
 	for _, e := range got.Events {
 		version := kind.Forms(k.code.Writes).Version(false, e.Type)
 		if version == 0 {

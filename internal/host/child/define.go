@@ -40,7 +40,7 @@ func (a *App) define() (kinds []kind.Hosted, _ error) {
 }
 
 func (a *App) defineKind(d kindDefinition) (kind.Hosted, error) {
-	code := &tesselv1.KindCode{Name: d.Name, Commands: slices.Sorted(slices.Values(d.Commands))}
+	code := &tesselv1.KindCode{Name: d.Name, Commands: slices.Sorted(slices.Values(d.Commands)), DropsLateMessages: d.DropsLateMessages}
 	k := &childKind{app: a, definition: d, code: code, actions: map[string]*actionDefinition{}, outline: outlineOf(a.description.Build, d)}
 	k.trailer = k.outline.trailer()
 	forReaders := *k

@@ -17,9 +17,10 @@ type kindDefinition struct {
 	Version  uint32   `json:"version"`
 	Commands []string `json:"commands"`
 	// Internal has those of them that callers may not send.
-	Internal []string           `json:"internal"`
-	Events   []form             `json:"events"`
-	Actions  []actionDefinition `json:"actions"`
+	Internal          []string           `json:"internal"`
+	Events            []form             `json:"events"`
+	Actions           []actionDefinition `json:"actions"`
+	DropsLateMessages bool               `json:"dropsLateMessages"`
 }
 
 // form is the stored name and version of an event, or of an action's payload.
@@ -126,12 +127,13 @@ type owed struct {
 }
 
 type outcome struct {
-	Fulfilled bool   `json:"fulfilled"`
-	Expired   bool   `json:"expired"`
-	Basis     string `json:"basis"`
-	By        string `json:"by"`
-	Reason    string `json:"reason"`
-	Answer    string `json:"answer"`
+	Fulfilled  bool   `json:"fulfilled"`
+	Expired    bool   `json:"expired"`
+	NotStarted bool   `json:"notStarted"`
+	Basis      string `json:"basis"`
+	By         string `json:"by"`
+	Reason     string `json:"reason"`
+	Answer     string `json:"answer"`
 }
 
 // answer is a line from the child.
@@ -152,15 +154,23 @@ type answer struct {
 
 type decision struct {
 	// WantsIDs is how many commitments the handler opens, if it was given too few ids.
-	WantsIDs int       `json:"wantsIds"`
-	Refusal  *refused  `json:"refusal"`
-	Reply    string    `json:"reply"`
-	Events   []event   `json:"events"`
-	Opens    []promise `json:"opens"`
-	Cancels  []string  `json:"cancels"`
-	Messages []message `json:"messages"`
-	Timers   []timer   `json:"timers"`
-	Retire   bool      `json:"retire"`
+	WantsIDs int               `json:"wantsIds"`
+	Refusal  *refused          `json:"refusal"`
+	Reply    string            `json:"reply"`
+	Events   []event           `json:"events"`
+	Opens    []promise         `json:"opens"`
+	Cancels  []string          `json:"cancels"`
+	Messages []message         `json:"messages"`
+	Timers   []timer           `json:"timers"`
+	Retire   bool              `json:"retire"`
+	Labels   map[string]string `json:"labels"`
+	Due      *due              `json:"due"`
+}
+
+// due clears the due time if it has no time.
+type due struct {
+	By     *int64 `json:"by"`
+	Reason string `json:"reason"`
 }
 
 type refused struct {

@@ -35,6 +35,8 @@ type Server struct {
 	ClaimsPutOff func() uint64
 	// Written counts the rows and the journal entries that the server's replicas have written.
 	Written func() (rows, entries uint64)
+	// Messages counts those that were refused, and the late ones that were dropped.
+	Messages func() (refused, dropped uint64)
 	// Expiry is the first end of a credential in the site. It has no holder without TLS.
 	Expiry func() (holder string, ends time.Time)
 	Status func(context.Context) *tesselv1.SiteStatus
@@ -91,6 +93,9 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	history(out, status)
 	rooms(out, status)
 	out.counter("claims_put_off_total", "Times that a claim had to wait, since no copy of some sealed keys could be read.", s.ClaimsPutOff())
+	refused, dropped := s.Messages()
+	out.counter("messages_refused_total", "Messages that their receivers' handlers refused, in the shards that this server led.", refused)
+	out.counter("messages_dropped_total", "Messages to retired subjects that were dropped as their kind asks, in the shards that this server led.", dropped)
 	stalled(out, status.Stalled)
 	archive(out, status, time.Now().Add(-s.Skew()))
 	out.gauge("subjects_unreadable", "Subjects of the site that were wanted lately, and whose events no server or worker can read.", s.Unreadable())
@@ -120,6 +125,7 @@ func stalled(out sink, s *tesselv1.Stalled) {
 	out.gauge("handlers_failing", "Commitments of the site whose handlers have failed, and will run again.", int64(s.GetFailedHandlers()))
 	out.gauge("handlers_hung", "Handlers on the site's servers, workers and linked tractors that have run for over 10 seconds.", int64(s.GetHungHandlers()))
 	out.gauge("subjects_set_aside", "Subjects of the site that are set aside for killing their process.", int64(s.GetSetAside()))
+	out.gauge("subjects_late", "Subjects of the site that are past their due times.", int64(s.GetLate()))
 	out.gauge("subjects_not_running", "Subjects of the site that were wanted lately, and have no host for their kind, an event that their code fails on, or an action that their host cannot perform.",
 		int64(s.GetNotRunning()+s.GetNoPerformer()))
 	out.gauge("message_queues_stuck", "Queues of messages or claims in the site that have not moved for 10 seconds.", int64(s.GetStuckQueues()))

@@ -64,7 +64,9 @@ type outgoing struct {
 	// claim is set during the first trip of a queue that began with it. That trip needs no reading.
 	claim *shard.LoneClaim
 	// refilled says that it may have grown since it was read, or since that claim.
-	refilled           bool
+	refilled bool
+	// changed says the same for a queue whose destination is out of reach, which may also have been discarded.
+	changed            bool
 	movedAt, restUntil time.Duration
 	// These are about the tries since it last moved.
 	why      string
@@ -136,7 +138,7 @@ func (c *courier) add(queues []shard.Queue) {
 // track returns a queue that has grown, unless it is ready, on a trip or resting already.
 func (c *courier) track(id shard.Queue, now time.Duration) *outgoing {
 	if known := c.queues[id]; known != nil {
-		known.refilled = true
+		known.refilled, known.changed = true, true
 		return nil
 	}
 	q := &outgoing{Queue: id, movedAt: now}
@@ -202,7 +204,10 @@ type trip struct {
 }
 
 func (c *courier) carry(q *outgoing) {
-	if why := c.Reachable(q.Queue); why != nil {
+	if why := c.Reachable(q.Queue); why != nil && c.wasEmptied(q) {
+		c.end(q, trip{empty: true})
+		return
+	} else if why != nil {
 		c.end(q, trip{why: why})
 		return
 	}
@@ -219,6 +224,19 @@ func (c *courier) carry(q *outgoing) {
 	default:
 		c.send(q, parcels)
 	}
+}
+
+// wasEmptied reads a queue of messages only if it has changed.
+func (c *courier) wasEmptied(q *outgoing) bool {
+	c.mu.Lock()
+	changed := q.changed && q.To != ""
+	q.changed = false
+	c.mu.Unlock()
+	if !changed {
+		return false
+	}
+	parcels, err := c.front(q)
+	return err == nil && parcels == nil
 }
 
 func (c *courier) front(q *outgoing) (*pb.Parcels, error) {

@@ -87,6 +87,8 @@ type Config struct {
 	Site string
 	// Deliver takes parcels to their destination's shard. done gets nil if they should be sent again later.
 	Deliver func(parcels *pb.Parcels, done func(*pb.Result))
+	// TellSenders takes refusals to the shards of their messages' senders, and returns those to try again. It may be nil.
+	TellSenders func(context.Context, []*tesselv1.RefusedMessage) (later map[*tesselv1.RefusedMessage]bool)
 	// Submit takes a command to a shard of this site, and tries until it has a result.
 	Submit func(shard uint32, command *pb.Command, done func(*pb.Result))
 	// Ask puts a query to the shard of its subject, which is of this site.
@@ -108,6 +110,7 @@ type Set struct {
 	listTurns  turns
 	saves      saves
 	unreadKeys unreadKeys
+	mail       mailCounts
 	otherSites []string
 	hurry      *rate.Limiter
 	rechecks   *rate.Limiter
@@ -134,6 +137,7 @@ func (s *Set) Add(cfg *Config, founders map[uint32][]multiraft.NodeID) error {
 		}
 		r := newReplica(cfg, shard, state)
 		r.saves, r.unreadKeys, r.readers, r.otherSites = &s.saves, &s.unreadKeys, s.readers, s.otherSites
+		r.mail = &s.mail
 		r.comparison.hurry, r.claims, r.sweepTurns, r.vetTurns = s.hurry, s.claims, s.sweepTurns, s.vetTurns
 		r.listTurns, r.rechecks = s.listTurns, s.rechecks
 		replicas = append(replicas, r)

@@ -33,6 +33,8 @@ export interface Outcome<A> extends Owed<A> {
   fulfilled: boolean;
   /** It was cancelled because `notAfter` came, and its action never started. */
   expired: boolean;
+  /** An operator cancelled it on finding that its action never started. It has not failed, so the work can be owed again. */
+  notStarted: boolean;
   basis: Basis;
   /** The host or operator that said so. */
   by: string;

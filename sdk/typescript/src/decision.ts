@@ -57,6 +57,21 @@ export class Decision {
     this.decided.timers.push({ name: text(name, "a timer's name") });
   }
 
+  /** Gives the subject a label by which listings find it, in place of any of that name. An empty value removes it. It may have 16. */
+  label(name: string, value: string): void {
+    this.decided.labels = { ...this.decided.labels, [text(name, "a label's name")]: value === '' ? '' : text(value, "a label's value") };
+  }
+
+  /** Says by when the subject should have gone on, and what it waits for. Past that it is listed as late. No handler runs. */
+  due(by: Date, reason: string): void {
+    this.decided.due = { by: milliseconds(by), reason: reason === '' ? '' : text(reason, "a due time's reason") };
+  }
+
+  /** Removes the subject's due time, if it has one. */
+  clearDue(): void {
+    this.decided.due = {};
+  }
+
   /** Makes this step the subject's last. The decision fails as `wrong_state` if it leaves work pending, or runs on a tractor. */
   retire(): void {
     this.decided.retire = true;

@@ -8,6 +8,6 @@ export type { Event } from './event.js';
 export type { Posted } from './exchange.js';
 export type { History } from './form.js';
 export type { Frozen } from './json.js';
-export { Kind } from './kind.js';
+export { Kind, type KindOptions } from './kind.js';
 export { type PostOptions, post } from './post.js';
 export type { ClientOptions } from './servers.js';

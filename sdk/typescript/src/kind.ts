@@ -7,6 +7,11 @@ import { Form, type History } from './form.js';
 import { copy, type Frozen } from './json.js';
 import { writeState } from './state.js';
 
+export interface KindOptions<S> extends Omit<History<S>, 'aliases'> {
+  /** Messages to its retired subjects are counted and dropped. Without this they are parked for an operator. */
+  dropsLateMessages?: boolean;
+}
+
 /** The behaviour of the subjects whose state is an S. A host runs every kind that its app's file exports. */
 export class Kind<S extends object> {
   /** @internal */
@@ -19,15 +24,17 @@ export class Kind<S extends object> {
   /** @internal */
   readonly form: Form<S>;
   readonly #initial: string;
+  readonly #dropsLateMessages?: boolean;
 
   /** `initial` is the state of a subject with no events. A state must be plain JSON: no Map, Set, Date or class. */
   constructor(
     readonly name: string,
     initial: S,
-    history: Omit<History<S>, 'aliases'> = {},
+    options: KindOptions<S> = {},
   ) {
     this.#initial = writeState(copy(initial, 'the initial state'));
-    this.form = new Form(name, history);
+    this.form = new Form(name, options);
+    this.#dropsLateMessages = options.dropsLateMessages;
   }
 
   /** The id of the subject of this kind with that name. */
@@ -75,6 +82,7 @@ export class Kind<S extends object> {
       initial: this.#initial,
       commands: [...this.commands.keys()],
       internal: this.#internal,
+      dropsLateMessages: this.#dropsLateMessages,
       events: [...new Set(this.events.values())].map((event) => event.describe()),
       actions: [...new Set(this.actions.values())].map((action) => action.describe()),
     };

@@ -40,7 +40,7 @@ export interface Commitment extends Opening {
   idempotencyKey: string;
   epoch: number;
   token?: string;
-  outcome?: { fulfilled: boolean; expired: boolean; basis: string; by: string; reason: string; answer: string };
+  outcome?: { fulfilled: boolean; expired: boolean; notStarted: boolean; basis: string; by: string; reason: string; answer: string };
 }
 
 export interface Timer {
@@ -59,6 +59,8 @@ export interface Decided {
   timers: Timer[];
   reply?: string;
   retire?: boolean;
+  labels?: Record<string, string>;
+  due?: { by?: number; reason?: string };
 }
 
 export interface Result {

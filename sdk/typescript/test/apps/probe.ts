@@ -8,6 +8,7 @@ const Order = z.object({
   url: z.string(),
   harmless: flag,
   long: flag,
+  unchecked: flag,
   key: z.string().optional(),
   deadline: span,
   notBefore: span,
@@ -22,6 +23,8 @@ const Script = z
     refuse: z.string(),
     fail: z.boolean(),
     retire: z.boolean(),
+    labels: z.record(z.string(), z.string()),
+    due: z.number(),
     tell: Later.array(),
     timers: Later.array(),
     cancelTimers: z.string().array(),
@@ -30,7 +33,7 @@ const Script = z
   })
   .partial();
 
-export const probe = new Kind('probe', { notes: [] as string[] });
+export const probe = new Kind('probe', { notes: [] as string[] }, { dropsLateMessages: true });
 
 const noted = probe.event('noted', (state, note: string) => {
   state.notes.push(note);
@@ -44,8 +47,10 @@ const ask = (query: string) => async (call: Call<string>) => {
   throw new (status === 422 ? Failed : status === 429 ? TryLater : Error)(`status ${status}`);
 };
 
-const settled = (d: Decision, _: unknown, o: Outcome<string>) =>
+const settled = (d: Decision, _: unknown, o: Outcome<string>) => {
   noted.record(d, `settled ${o.id}: ${o.fulfilled} ${o.expired} ${o.basis} ${o.answer}`);
+  if (o.notStarted) noted.record(d, `never started ${o.id}`);
+};
 const call = probe.action('call', {
   do: ask(''),
   check: ask('?check'),
@@ -54,6 +59,7 @@ const call = probe.action('call', {
   overdue: (d, _, { id }) => noted.record(d, `overdue ${id}`),
 });
 const sense = probe.action('sense', { do: ask(''), settled, repeat: 'harmless' });
+const toss = probe.action('throw', { do: ask(''), settled });
 const drive = probe.action('drive', { do: ask(''), check: ask('?check'), settled, reportsWithinMs: 3_600_000, address: 'the crane' });
 
 const harms = {
@@ -72,7 +78,7 @@ const run: Command<z.input<typeof Script>, object> = probe.command('run', Script
   const ids: string[] = [];
   for (const o of script.owe ?? []) {
     const times = { deadline: time(o.deadline), notBefore: time(o.notBefore), notAfter: time(o.notAfter) };
-    const id = (o.long ? drive : o.harmless ? sense : call).owe(d, o.url, {
+    const id = (o.long ? drive : o.harmless ? sense : o.unchecked ? toss : call).owe(d, o.url, {
       key: o.key,
       after: o.afterPrevious ? ids.at(-1) : undefined,
       ...times,
@@ -80,6 +86,9 @@ const run: Command<z.input<typeof Script>, object> = probe.command('run', Script
     if (o.cancel) d.cancel(id);
     ids.push(id);
   }
+  for (const [name, value] of Object.entries(script.labels ?? {})) d.label(name, value);
+  if (script.due) d.due(fromNow(script.due), 'as asked');
+  if (script.due === 0) d.clearDue();
   if (script.retire) d.retire();
   if (script.harm) harms[script.harm]();
   if (script.fail) throw new Error('as asked');
