@@ -50,6 +50,9 @@ func hosted(plan *scenario.Plan, system *outside.Client, liftTime LiftTime, link
 		if c.mail != nil {
 			post.send(d, c.order.Step, c.mail)
 		}
+		if plan.Labels {
+			relabel(d, c.order.Step)
+		}
 		return tally.Reply(), nil
 	})
 	crane := tessel.Performer[blob]{System: "outside", KeyHome: tessel.EachSite, Do: performer(system.Do)}

@@ -60,6 +60,8 @@ type Fleet struct {
 	TractorLease time.Duration
 	// CanAsk says that the outside system can be asked whether a key has run.
 	CanAsk bool
+	// Labels says that steps change their subjects' labels and due times.
+	Labels bool
 	// Servers and Tractors are totals. Subjects includes the tractors' own.
 	Servers, Tractors, Subjects int
 }

@@ -70,6 +70,9 @@ func (e *ending) look(ctx context.Context, cluster *reach.Cluster, number int) (
 			e.subjects = append(e.subjects, found)
 		}
 	}
+	if err := e.checkListings(ctx, at.Client.API()); err != nil {
+		return err
+	}
 	syncx.Sleep(ctx, catchUp)
 	later, err := healthOf(ctx, at)
 	if err == nil && !slices.EqualFunc(e.status.Shards, later.Shards, func(a, b *tesselv1.ShardStatus) bool { return slices.Equal(a.Replicas, b.Replicas) }) {
@@ -114,6 +117,9 @@ func (e *ending) compareWith(m *machine, first map[string][]*tesselv1.JournalEnt
 			return fmt.Errorf("entry %d of %s is not the one that its leader has", subject.Position, subject.Subject)
 		}
 		if first[subject.Subject] == nil {
+			if err := checkLabels(subject, journal); err != nil {
+				return err
+			}
 			first[subject.Subject] = journal
 		}
 		if !slices.EqualFunc(journal, first[subject.Subject], func(a, b *tesselv1.JournalEntry) bool { return bytes.Equal(a.Raw, b.Raw) }) {
