@@ -12,8 +12,9 @@ export class Refusal extends Error {
   }
 }
 
-/** Leaves out the fields that are not set. */
-export const queryOf = fields => new URLSearchParams(Object.entries(fields).filter(([, value]) => value)).toString();
+/** Leaves out the fields that are not set, and repeats those that are lists. */
+export const queryOf = fields =>
+  new URLSearchParams(Object.entries(fields).flatMap(([name, values]) => [values].flat().filter(Boolean).map(value => [name, value]))).toString();
 
 /** The path of a call about one subject. Slashes are encoded, or a name with '..' in it would be tidied away. */
 export const about = (call, subject) => `v1/${call}/${encodeURIComponent(subject)}`;

@@ -3,6 +3,7 @@ import { get, list } from './api.js';
 import { commitmentTable } from './commitments.js';
 import { button, el, empty, fill, heading, row, said, soft, table } from './dom.js';
 import { saving, tractorTable } from './fleet.js';
+import { lateTable, stuckFinder, usualWaitS } from './late.js';
 import { Card, armingMS, changed, poll } from './panel.js';
 import { breakerTable, exampleTable, failingActions, parkedTable, reporting } from './stalled.js';
 import { counted, host, link, number, subjectLink } from './words.js';
@@ -80,10 +81,12 @@ const problemTable = (problems, { shards }) => [saving({ shards, problems }), li
 
 export function attentionPage({ site, signal }) {
   const doubtQuery = { site, states: 'IN_DOUBT' };
-  const lateQuery = { site, overdue: true };
+  const lateQuery = { site, overdue: true, by_deadline: true };
   const problems = new Concern('Site problems', 'Unwell shards and servers.', 'bad', problemTable);
   const doubt = new Concern('In doubt', 'The action may or may not have happened.', 'bad', commitmentTable, ['commitments', doubtQuery]);
-  const late = new Concern('Overdue', 'Unsettled, and past the deadline.', 'warn', commitmentTable, ['commitments', lateQuery]);
+  const late = new Concern('Overdue', 'Unsettled, and past the deadline. The worst first.', 'warn', commitmentTable, ['commitments', { site, overdue: true }]);
+  const lateSubjects = new Concern('Late subjects', 'Past their due times. The worst first.', 'warn', lateTable, ['late', { site }]);
+  const unstarted = new Concern('Stuck', 'Commitments that have not started after a minute. The longest first.', 'warn', commitmentTable, ['late', { site }]);
   const silent = new Concern('Silent tractors', 'Longest first. They work on, and sync when they return.', 'warn', tractorTable, ['fleet', { site }]);
   const rejected = new Concern('Rejected work', 'Recorded on a tractor, and never to be in the journal.', 'warn', rejectionTable, ['subjects', { site, rejected: true }]);
   const parked = new Concern('Parked work', 'Its subject’s code could not decide it. It is kept, and tried again.', 'bad', parkedTable, ['parked', { site }]);
@@ -92,10 +95,10 @@ export function attentionPage({ site, signal }) {
   const stuck = new Concern('Undelivered messages', 'Queues from one subject to one receiver that do not move. Nothing in them is lost.', 'warn', exampleTable);
   const failing = new Concern('Failing targets', 'Their calls or checks keep failing, are slow, or were refused for good.', 'warn', breakerTable(site));
   const warnings = new Concern('Warnings', 'As tessel status gives them.', 'warn', lines);
-  const tiled = [problems, doubt, late, parked, aside, hung, stuck, failing, silent, rejected];
+  const tiled = [problems, doubt, lateSubjects, late, unstarted, parked, aside, hung, stuck, failing, silent, rejected];
   const concerns = [...tiled, warnings];
   const calm = el('section.card', { hidden: true }, el('header', el('h2', 'Nothing needs you')),
-    empty('No commitment is in doubt or overdue, no work is held up, every tractor is heard, and every shard is well. This page keeps watching.'));
+    empty('No commitment is in doubt or overdue, no subject is late, no work is held up, every tractor is heard, and every shard is well. This page keeps watching.'));
 
   const watch = (load, ...parts) => {
     const each = act => value => {
@@ -107,6 +110,9 @@ export function attentionPage({ site, signal }) {
   const commitments = query => async () => [await list('v1/commitments', 'commitments', query, counting)];
   watch(commitments(doubtQuery), doubt);
   watch(commitments(lateQuery), late);
+  watch(async () => [await list('v1/subjects', 'subjects', { site, late: true }, counting)], lateSubjects);
+  const findStuck = stuckFinder({ site }, usualWaitS);
+  watch(async () => [await findStuck()], unstarted);
   watch(async () => [await unseenRejections(site)], rejected);
   watch(async () => {
     const { items, next } = await list('v1/parked', 'parked', { site }, counting);

@@ -3,13 +3,13 @@ import { get, list } from './api.js';
 import { badge, button, el, empty, heading, row, said, soft, table } from './dom.js';
 import { Card, field, filters, paged, tick } from './panel.js';
 import { askForRuling } from './ruling.js';
-import { moment, named, overdueAfter, relative, subjectLink, word } from './words.js';
+import { link, moment, named, overdueAfter, relative, subjectLink, word } from './words.js';
 
 const tones = { OPEN: '', IN_DOUBT: 'bad', FULFILLED: 'good', CANCELLED: '' };
 
 export const stateBadge = state => badge(word(state), tones[state]);
 
-export const settlement = s => [soft(`${word(s.basis)}${s.by ? ' by ' : ''}`, said(s.by)), s.reason && [': ', said(s.reason)]];
+export const settlement = s => [soft(`${word(s.basis)}${s.not_started ? ' that it never started' : ''}${s.by ? ' by ' : ''}`, said(s.by)), s.reason && [': ', said(s.reason)]];
 
 /** Only a wait that goes on is told as a distance from now. */
 export const acceptance = (a, when = relative) => [soft('report due ', when(a.report_by)), a.reason && [': ', said(a.reason)]];
@@ -33,15 +33,18 @@ const terms = ({ after, earliest_start: earliest, latest_start: latest, starts_o
   offline && el('div', soft('starts offline')),
 ];
 
+const destinationLink = ({ subject, promise: { destination } }) => link('commitments', { site: subject.split('/')[0], destination }, said(destination));
+
 function standing(c) {
   const deadline = c.promise?.deadline;
   const late = !c.settlement && (c.overdue ? badge('overdue', 'warn') : deadline && overdueAfter(deadline));
-  const waits = c.wait?.reason ?? (c.awaiting_key && !c.release ? 'waits for its key' : c.acceptance ? 'accepted by the outside system' : c.release ? 'released to its host' : 'not yet released');
+  const waits = (c.wait?.cause === 'TIME' ? 'waits for its earliest start' : c.wait?.reason) ?? (c.awaiting_key && !c.release ? 'waits for its key' : c.acceptance ? 'accepted by the outside system' : c.release ? 'released to its host' : 'not yet released');
   return [
     stateBadge(c.state), c.provisional && badge('provisional', 'warn'), late, !c.settlement && c.cancel_requested && badge(unmet[c.unmet] ?? 'cancel requested'),
     el('div', c.settlement ? settlement(c.settlement) : soft(said(c.state === 'IN_DOUBT' ? c.doubt : waits))),
     c.state === 'IN_DOUBT' && isReported(c) && el('div', badge('report waits', 'warn'), said(c.wait.reason)),
-    c.promise?.destination && el('div', soft('to ', said(c.promise.destination))),
+    c.wait?.since && c.wait.cause !== 'TIME' && !isReported(c) && el('div', soft('since ', relative(c.wait.since))),
+    c.promise?.destination && el('div', soft('to ', destinationLink(c))),
     ...terms(c.promise, timeOf(c)),
     !c.settlement && !isReported(c) && c.acceptance && el('div', acceptance(c.acceptance)),
     c.last_failure && el('div', badge('last try', 'warn'), said(c.last_failure)),
@@ -112,16 +115,23 @@ async function withID({ key, ...filter }) {
   return [];
 }
 
+const [unsettled, anyState] = ['UNSETTLED', 'ALL'];
+
 export function commitmentsPage({ query, site, signal, go }) {
-  const { subject, states, overdue, key, kind, action, destination } = query;
-  const card = new Card('Results', 'By shard, not by time.');
-  paged(card, token => search({ site, subject, states, overdue, key, kind, action, destination }, token),
+  const { overdue, key, kind, action, destination } = query;
+  // Text that is no whole id is the start of a name.
+  const whose = /^\s*[\w.-]+\/[\w.-]+\/./.test(query.subject ?? '') ? { subject: query.subject } : { name_prefix: query.subject?.trim() };
+  const chosen = query.states || (destination && !whose.subject && !key ? unsettled : '');
+  const states = { [unsettled]: ['OPEN', 'IN_DOUBT'], [anyState]: Object.keys(tones) }[chosen] ?? chosen;
+  const byDeadline = overdue && !whose.subject && !key;
+  const card = new Card('Results', byDeadline ? 'The most overdue first.' : 'By shard, not by time.');
+  paged(card, token => search({ site, ...whose, states, overdue, by_deadline: byDeadline, key, kind, action, destination }, token),
     found => (found.length ? commitmentTable(found) : empty('No commitment matches. A key must be given whole. For an id, give its subject too.')), signal);
-  const option = value => el('option', { value, selected: value === (states ?? '') }, word(value) || 'any');
+  const option = value => el('option', { value, selected: value === (query.states ?? '') }, word(value) || 'any, or unsettled for a destination');
   return [
     heading('Commitments', 'What subjects owe the outside world, or owed.'),
-    filters(go, el('label', 'State', el('select', { name: 'states' }, ['', ...Object.keys(tones)].map(option))),
-      field('Key', 'key', query, 'idempotency key, or id'), field('Subject', 'subject', query, 'site/kind/name'),
+    filters(go, el('label', 'State', el('select', { name: 'states' }, ['', unsettled, ...Object.keys(tones), anyState].map(option))),
+      field('Key', 'key', query, 'idempotency key, or id'), field('Subject', 'subject', query, 'site/kind/name, or a name’s start'),
       kind && field('Kind', 'kind', query), field('Action', 'action', query, 'any'),
       field('Destination', 'destination', query, 'any'), tick('Overdue', 'overdue', query)),
     card.node,

@@ -1,6 +1,7 @@
 // What one journal entry holds, a line for each part.
 import { acceptance, settlement, stateBadge, strayReport, unmet } from './commitments.js';
 import { badge, el, said, soft } from './dom.js';
+import { discardedMessages } from './stalled.js';
 import { host, moment, named, payload, subjectLink, word } from './words.js';
 
 const line = (verb, ...content) => el('div.line', el('span.verb', verb), el('div', content));
@@ -40,7 +41,7 @@ const parkedLines = ({ cause = {}, failure }) => [
 export const timerCondition = ({ when }) => when && [', once the tractor of ', subjectLink(when.subject), when.silent ? ' is silent' : ' is heard'];
 
 export function entryLines({ begin, epoch, cause, parked, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver, retires,
-  overtaken_rulings: overtaken = [], undated }) {
+  overtaken_rulings: overtaken = [], undated, labels = [], due, discarded }) {
   const lines = [
     begin && !retires?.by && line('began', `epoch ${epoch} on `, host(begin.host), begin.takeover && [', ', said(begin.takeover)]),
     cause && causeLine(cause),
@@ -52,6 +53,9 @@ export function entryLines({ begin, epoch, cause, parked, request, events = [], 
     overtaken.map(r => line('ruling', el('code.soft', said(r.commitment)), ' ', badge('overtaken', 'warn'), word(r.settlement?.state), ', ', settlement(r.settlement ?? {}))),
     messages.map(message => line('message', 'to ', subjectLink(message.to), ': ', named(message.command, message))),
     timers.map(timer => line('timer', said(timer.name), timer.due ? [' set for ', moment(timer.due), timerCondition(timer)] : ' cancelled')),
+    labels.map(({ name, value }) => line('label', value ? said(`${name}=${value}`) : [said(name), ' removed'])),
+    due && line('due', due.by ? ['by ', moment(due.by), due.reason && [': ', said(due.reason)]] : 'cleared'),
+    discarded && line('discarded', discardedMessages(discarded), ', by ', said(discarded.by), ': ', said(discarded.reason)),
     handOver && line('handed over', handOver.to && ['to ', said(handOver.to), ': '], said(handOver.reason)),
     retires && line('retired', retires.by ? ['by ', said(retires.by), ': ', said(retires.reason)] : 'by its own decision'),
     undated && line('undated', soft('Its tractor had rebooted with no link, so this was at the time shown or later.')),

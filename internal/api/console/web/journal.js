@@ -38,7 +38,9 @@ export class Journal {
   #none = empty('No entries to show. New ones appear here as they are recorded.');
   /** The pager's parts are never replaced, since a click is lost if its button goes while it is held down. */
   #span = el('span');
-  #older = button('Older', () => this.#goTo(this.#bounds()[0]));
+  /** The position before the first entry that is drawn. Newer ones may have come since. */
+  #drawnAfter = 0;
+  #older = button('Older', () => this.#goTo(this.#drawnAfter));
   #newer = button('Newer', () => this.#turnTo(this.#bounds()[1], Math.min(shown, this.#end - this.#bounds()[1])));
   #pager = el('p.more');
   #gap = new Text(' ');
@@ -243,6 +245,7 @@ export class Journal {
       if (body.children[i] !== node) body.insertBefore(node, body.children[i] ?? null);
     });
     [this.#table.hidden, this.#none.hidden] = [rows.length === 0, rows.length > 0];
+    [this.#drawnAfter] = this.#bounds();
     this.#drawPager();
     this.card.show(this.#table, this.#none, this.#pager);
   }

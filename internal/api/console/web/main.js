@@ -4,6 +4,7 @@ import { attentionPage } from './attention.js';
 import { commitmentsPage } from './commitments.js';
 import { el, fill, heading, said } from './dom.js';
 import { fleetPage } from './fleet.js';
+import { latePage } from './late.js';
 import { searchPage } from './search.js';
 import { parkedPage } from './stalled.js';
 import { subjectPage } from './subject.js';
@@ -12,7 +13,7 @@ import { address, refreshTimes } from './words.js';
 
 const pages = new Map(/** @type {[string, (place: any) => unknown][]} */ ([
   ['', attentionPage], ['subjects', searchPage], ['subject', subjectPage], ['commitments', commitmentsPage], ['fleet', fleetPage],
-  ['parked', parkedPage],
+  ['parked', parkedPage], ['late', latePage],
 ]));
 const missingPage = () => heading('There is no such page', 'Choose one above.');
 

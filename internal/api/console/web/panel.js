@@ -63,9 +63,11 @@ export class Card {
     fill(this.#body, content);
   }
 
-  /** Brings the top of a new page into view, since its button is at the bottom. */
+  /** Brings the top of a new page into view, since its button is at the bottom. The keyboard follows, unless that button is still in view. */
   reveal() {
-    if (this.node.getBoundingClientRect().top < 0) this.node.scrollIntoView();
+    if (this.node.getBoundingClientRect().top >= 0) return;
+    this.node.scrollIntoView();
+    if (this.node.contains(document.activeElement) && document.activeElement.getBoundingClientRect().top > innerHeight) this.node.focus({ preventScroll: true });
   }
 
   setHidden(hidden) {

@@ -3,7 +3,7 @@ import { list, post } from './api.js';
 import { askForDecision } from './dialog.js';
 import { announce, badge, button, el, empty, heading, row, said, soft, table } from './dom.js';
 import { Card, changed, paged } from './panel.js';
-import { counted, duration, link, named, number, relative, subjectLink } from './words.js';
+import { counted, duration, link, moment, named, number, relative, subjectLink } from './words.js';
 
 /**
  * What a parked item, or one in the inbox, is.
@@ -67,6 +67,18 @@ export const undeliveredTable = queues =>
     q.to ? subjectLink(q.to) : ['the claim of key ', el('code', said(q.key))],
     [number(q.count), ' ', soft('from entry ', number(q.position), q.command && [': ', said(q.command)])],
     q.reason ? [badge(`stuck for ${duration(q.stuck_ms)}`, 'bad'), said(q.reason)] : soft('on its way'))));
+
+export const refusedTable = refused =>
+  table(['Message', 'Receiver', 'Refusal'], refused.toReversed().map(r => row(`refused ${r.to} ${r.to_position}`,
+    [said(r.command), ' ', soft('from entry ', number(r.from_position))], link('subject', { id: r.to, at: r.to_position }, said(r.to)),
+    [failure({ failure: r.refusal }), el('div.soft', moment(r.time))])));
+
+export const discardedMessages = d => [counted(d.count, 'message'), ' to ', said(d.to), d.may_have_arrived && soft(', which may have arrived')];
+
+export const discardedTable = ({ discarded_messages: messages = [], discarded_parked: parked = [] }) => table(['What', 'Why'], [
+  messages.map(d => row(`discarded ${d.to} ${d.first_position}`, discardedMessages(d), ['by ', said(d.by), ': ', said(d.reason)])),
+  parked.map(p => row(`discarded ${p.id}`, content(p), said(p.failure?.reason))),
+]);
 
 /** The hosts that report some of one count of Stalled, each with its example. */
 export const reporting = (status, count, example) =>

@@ -5,15 +5,19 @@ import { badge, el, empty, facts, heading, row, said, soft, table } from './dom.
 import { entryLines, timerCondition } from './entry.js';
 import { tractorLink } from './fleet.js';
 import { Journal } from './journal.js';
+import { dueBy, labelLinks } from './labels.js';
 import { Card, paged, poll } from './panel.js';
-import { discardButton, parkedTable, reporting, undeliveredTable } from './stalled.js';
+import { discardButton, discardedTable, parkedTable, refusedTable, reporting, undeliveredTable } from './stalled.js';
 import { backlog, host, link, moment, named, number, payload, relative, word } from './words.js';
 
 const hex = base64 => [...atob(base64 ?? '')].map(c => c.charCodeAt(0).toString(16).padStart(2, '0')).join('');
 
 const identity = d => facts({
   'Held by': d.holder ? host(d.holder) : !d.retired && soft('No host. Its next request wakes it.'),
-  State: d.retired && [badge('retired'), soft('It refuses requests, and parks messages.')],
+  State: d.retired && [badge('retired'), soft('It refuses requests, and parks or drops messages.')],
+  Due: dueBy(d.due),
+  Labels: labelLinks(d),
+  'Late messages dropped': d.dropped_messages && number(d.dropped_messages),
   'Pinned to': d.pinned_to && said(d.pinned_to),
   'Its site': d.offline && [badge('offline', 'warn'), soft('This tractor does not reach it. What only the site knows may be out of date.')],
   Epoch: number(d.epoch),
@@ -66,12 +70,12 @@ function describer(id, onBoard) {
   return async () => {
     const [own, saved] = await Promise.all([ask(true), ask().catch(() => ({ ...atSite, offline: true }))]);
     atSite = saved;
-    const { offline, rejected_count, parked, parked_count, undelivered, undelivered_count, owes = [] } = saved;
+    const { offline, rejected_count, parked, parked_count, undelivered, undelivered_count, refused_messages, discarded_messages, owes = [] } = saved;
     const explained = c => {
       const { wait, pending_ruling } = owes.find(({ id, state }) => id === c.id && state === c.state) ?? {};
       return { wait, pending_ruling, provisional: Number(c.opened_at) > own.position - (own.provisional_count ?? 0), ...c };
     };
-    return { offline, rejected_count, parked, parked_count, undelivered, undelivered_count, ...own, owes: own.owes?.map(explained) };
+    return { offline, rejected_count, parked, parked_count, undelivered, undelivered_count, refused_messages, discarded_messages, ...own, owes: own.owes?.map(explained) };
   };
 }
 
@@ -83,11 +87,13 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
   const contradicted = new Card('Contradicted', 'Evidence against how these were settled, or a report that matched no call. It may be in no journal.');
   const parked = new Card('Parked work', 'Its code could not decide these. They are kept, and tried again unless it has retired.');
   const undelivered = new Card('Undelivered messages', 'Saved, and not yet taken by their receivers.');
+  const refused = new Card('Refused messages', 'The latest that it sent, and that their receivers refused. Its code was not told.');
+  const discarded = new Card('Discarded', 'What operators gave up.');
   const waiting = new Card('What waits for it', 'Its inbox and its timers.');
   const rejected = new Card('Rejected work', 'Recorded on its tractor, and never to be in the journal.');
   const journal = new Journal(id, signal, at);
   const hung = new Card('Its handler hangs', '');
-  const extras = [hung, contradicted, parked, undelivered, waiting, rejected];
+  const extras = [hung, contradicted, parked, undelivered, refused, discarded, waiting, rejected];
   for (const card of extras) card.setHidden(true);
   let rejectedCount, wasRetired;
   const findContradicted = token => list('v1/commitments', 'commitments', { subject: id, contradicted: true }, 50, token).then(page => {
@@ -106,6 +112,10 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
     parked.show(parkedTable(d.parked ?? [], { withSubject: false }), cutShort(d.parked, d.parked_count));
     undelivered.setHidden(!d.undelivered);
     undelivered.show(undeliveredTable(d.undelivered ?? []), el('p.more', `${number(d.undelivered_count)} in all.`));
+    refused.setHidden(!d.refused_messages);
+    refused.show(refusedTable(d.refused_messages ?? []));
+    discarded.setHidden(!d.discarded_messages && !d.discarded_parked);
+    discarded.show(discardedTable(d));
     waiting.setHidden(!d.inbox && !d.timers);
     waiting.show(table(['Item', 'Content', ''], [d.inbox?.map(inboxRow(d)), d.timers?.map(timerRow)]), cutShort(d.inbox, d.inbox_count));
     // The search reads each of the subject's rows, so it is repeated only once the journal can show no more.
@@ -122,7 +132,7 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
   }, error => {
     rejectedCount = NaN; // It is loaded again when the server is back.
     wasRetired ||= undefined;
-    for (const part of [who, owes, parked, undelivered, waiting, rejected, journal]) part.fail(error);
+    for (const part of [who, owes, parked, undelivered, refused, discarded, waiting, rejected, journal]) part.fail(error);
   });
 
   poll(signal, stateReader(id, Boolean(onBoard)), s => state.show(s.lacking ? empty(said(s.lacking)) : stateFacts(s)), error => state.fail(error));

@@ -41,8 +41,8 @@ export const relative = time => time && el('time.relative', { dateTime: time, ti
 const isAhead = time => new Date(time) >= new Date();
 
 /** A mark that refreshTimes shows once a deadline has passed. */
-export function overdueAfter(deadline) {
-  const mark = Object.assign(badge('overdue', 'warn'), { hidden: isAhead(deadline) });
+export function overdueAfter(deadline, text = 'overdue') {
+  const mark = Object.assign(badge(text, 'warn'), { hidden: isAhead(deadline) });
   mark.dataset.after = deadline;
   return mark;
 }
