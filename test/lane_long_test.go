@@ -16,10 +16,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/node/config"
+)
+
+type move struct {
+	// Vehicle is the URL that takes the actions.
+	Vehicle    string
+	By, LiftBy time.Time
+}
+
+var (
+	// chimed has the true time, which a truck's own may not be.
+	chimed = tessel.Event(trucks, "chimed", func(*tessel.None, time.Time) {})
+	chime  = tessel.Command(trucks, "chime", func(d *tessel.Decision, _, _ tessel.None) error {
+		chimed.Record(d, time.Now())
+		return nil
+	})
+	acceptMove = tessel.Command(trucks, "accept", func(d *tessel.Decision, _ tessel.None, m move) error {
+		drive := truckDrive.Owe(d, m.Vehicle, tessel.Deadline(m.By))
+		truckLift.Owe(d, m.Vehicle, tessel.After(drive), tessel.NotAfter(m.LiftBy))
+		chime.Schedule(d, "chime", m.By, tessel.None{})
+		return nil
+	})
 )
 
 // lane is a truck's process, and the vehicle that it drives.

@@ -10,8 +10,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
+
+var remindAt = tessel.Command(pads, "remind-at", func(d *tessel.Decision, _ pad, due time.Time) error {
+	note.Schedule(d, "reminder", due, "due")
+	return nil
+})
 
 // BenchmarkTimersDueTogether sets a timer for the same moment on each of b.N subjects, as with -benchtime 100000x.
 // It times other subjects before that moment, and from then until all have fired.

@@ -21,30 +21,12 @@ const (
 	truckClockOff, truckBoot = "TRUCK_CLOCK_OFF", "TRUCK_BOOT"
 )
 
-type move struct {
-	// Vehicle is the URL that takes the actions.
-	Vehicle    string
-	By, LiftBy time.Time
-}
-
 var (
-	trucks = tessel.Define[tessel.None]("truck")
-	// chimed has the true time, which a truck's own may not be.
-	chimed = tessel.Event(trucks, "chimed", func(*tessel.None, time.Time) {})
-	chime  = tessel.Command(trucks, "chime", func(d *tessel.Decision, _, _ tessel.None) error {
-		chimed.Record(d, time.Now())
-		return nil
-	})
+	trucks     = tessel.Define[tessel.None]("truck")
 	truckHalt  = tessel.Action[tessel.None, string](trucks, "halt", nil).StartsOffline()
 	truckLift  = tessel.Action[tessel.None, string](trucks, "lift", nil).OnBoard()
 	truckDrive = tessel.Action[tessel.None, string](trucks, "drive", nil).OnBoard().
 			OnOverdue(func(d *tessel.Decision, _ tessel.None, o tessel.Owed[string]) { truckHalt.Owe(d, o.Payload) })
-	acceptMove = tessel.Command(trucks, "accept", func(d *tessel.Decision, _ tessel.None, m move) error {
-		drive := truckDrive.Owe(d, m.Vehicle, tessel.Deadline(m.By))
-		truckLift.Owe(d, m.Vehicle, tessel.After(drive), tessel.NotAfter(m.LiftBy))
-		chime.Schedule(d, "chime", m.By, tessel.None{})
-		return nil
-	})
 )
 
 func boundTrucks() tessel.Hostable {

@@ -47,10 +47,6 @@ var (
 		note.Schedule(d, "reminder", d.Now().Add(after), "after "+after.String())
 		return nil
 	})
-	remindAt = tessel.Command(pads, "remind-at", func(d *tessel.Decision, _ pad, due time.Time) error {
-		note.Schedule(d, "reminder", due, "due")
-		return nil
-	})
 	handOff = tessel.Action(pads, "hand-off", func(d *tessel.Decision, _ pad, o tessel.Outcome[string]) {
 		noted.Record(d, fmt.Sprintf("%s fulfilled=%t", o.Payload, o.Fulfilled))
 	})
