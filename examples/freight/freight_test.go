@@ -216,3 +216,35 @@ func TestAMoveThatTheCraneTurnsAwayForAClosedKeyGoesOnUnderTheNext(t *testing.T)
 		require.Equal(t, freight.Done, status(site, job))
 	})
 }
+
+func TestASupervisorCanFindAJobAndSeeWhatItWaitsFor(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		requireDue := func(job string, in time.Duration, want string) {
+			t.Helper()
+			by, reason := site.Due(job)
+			require.Equal(t, want, reason)
+			require.WithinDuration(t, site.Now().Add(in), by, time.Second)
+		}
+		dispatch(site, job)
+		require.Equal(t, map[string]string{"container": "K-4471", "crane": "14", "tractor": "T-17"}, site.Labels(job))
+		requireDue(job, 42*time.Minute, "under way with T-17")
+		dispatch(site, "test/job/J-89")
+		requireDue("test/job/J-89", 0, "waiting for a person to reassign it")
+
+		site.LastCommitment(t17).Complete(nil)
+		by, _ := site.Due(job)
+		require.Zero(t, by)
+	})
+}
+
+func TestAHaulThatNeverStartedIsOfferedAgainUnderANewKey(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		dispatch(site, job, "T-18")
+		site.Crash()
+		site.LastCommitment(t17).RuleNotStarted("it is still in its bay")
+		site.Advance(5 * time.Second)
+		require.Equal(t, "test/k/"+job+"#2", site.LastCommitment(t18).Saved().IdempotencyKey)
+		site.LastCommitment(t18).Complete(nil)
+		require.Equal(t, freight.Done, status(site, job))
+	})
+}

@@ -108,6 +108,8 @@ var Dispatch = tessel.Command(Jobs, "dispatch", func(d *tessel.Decision, j Job, 
 		return tessel.Refuse("invalid", "an order names at most %d spare tractors", MaxSpares)
 	}
 	j.Order, j.Schedule = order, Schedule{CheckAt: order.By, Allowed: max(order.By.Sub(d.Now()), AnswerTime)}
+	d.Label("container", order.Container)
+	d.Label("crane", order.Crane)
 	makeOffer(d, j, order.Tractor)
 	return nil
 })
@@ -139,9 +141,27 @@ func makeOffer(d *tessel.Decision, j Job, tractor string) {
 		j.CheckAt = d.Now().Add(j.Allowed)
 	}
 	offered.Record(d, offering{j.Order, j.Schedule})
+	d.Label("tractor", tractor)
+	d.Due(j.By, "offered to "+tractor)
 	offer.Tell(d, Tractors.Subject(d.Site(), tractor), Offer{j.Move, j.key(d.Subject())})
 	giveUpWaiting.Schedule(d, answerTimer, d.Now().Add(AnswerTime), struct{}{})
 	watch(d, j)
+}
+
+// progress records how the job stands, and what a supervisor sees of it once it is late.
+func (j *Job) progress(d *tessel.Decision, now Progress) {
+	j.Progress = now
+	Progressed.Record(d, now)
+	switch {
+	case now.Status.final():
+		d.ClearDue()
+	case len(j.Takers) > 0:
+		d.Due(j.By, "under way with "+j.Takers[0])
+	case len(j.Spares) == 0:
+		d.Due(d.Now(), "waiting for a person to reassign it")
+	default:
+		d.Due(j.By, "waiting for a spare tractor")
+	}
 }
 
 func without(tractors []string, tractor string) []string {
@@ -150,8 +170,7 @@ func without(tractors []string, tractor string) []string {
 
 func onNoAnswer(d *tessel.Decision, j Job, _ struct{}) error {
 	if j.Status == Offered {
-		j.Progress = Progress{Status: Unassigned, Reason: j.Tractor + " did not answer"}
-		Progressed.Record(d, j.Progress)
+		j.progress(d, Progress{Status: Unassigned, Reason: j.Tractor + " did not answer"})
 		goOn(d, j)
 	}
 	return nil
@@ -162,7 +181,7 @@ type News struct {
 	Progress
 	Tractor string `json:"tractor"`
 	Key     string `json:"key"`
-	// KeyClosed says that the tractor has had the crane close the key.
+	// KeyClosed says that the tractor has had the crane close the key, or that an operator has found it unused.
 	KeyClosed bool `json:"key_closed,omitempty"`
 }
 
@@ -193,15 +212,14 @@ func noteAnswer(d *tessel.Decision, j Job, news News) {
 	}
 	takersChanged.Record(d, j.Takers)
 	if news.Tractor == j.Tractor {
-		j.Progress = news.Progress
-		Progressed.Record(d, j.Progress)
+		j.progress(d, news.Progress)
 		d.CancelTimer(answerTimer)
 	}
 	goOn(d, j)
 }
 
 func finish(d *tessel.Decision, j Job, end Progress) {
-	Progressed.Record(d, end)
+	j.progress(d, end)
 	if end.Status == Done {
 		Place.Tell(d, Containers.Subject(d.Site(), j.Container), Location{Place: "crane " + j.Crane})
 	}

@@ -87,7 +87,7 @@ func onHaulChecked(d *tessel.Decision, j Job, found tessel.Finding[Move]) {
 	case found.Closed:
 		nextKey(d, j, "the move was overdue, its tractor was silent, and the crane had not done it")
 	default:
-		Progressed.Record(d, Progress{Status: Unassigned, Reason: "an operator ended the question to the crane: " + found.Reason})
+		j.progress(d, Progress{Status: Unassigned, Reason: "an operator ended the question to the crane: " + found.Reason})
 	}
 }
 
@@ -96,9 +96,9 @@ func nextKey(d *tessel.Decision, j Job, why string) {
 	for _, tractor := range j.Takers {
 		recall.Tell(d, Tractors.Subject(d.Site(), tractor), struct{}{})
 	}
-	j.Takers, j.Progress = nil, Progress{Status: Unassigned, Reason: why}
+	j.Takers = nil
 	keyClosed.Record(d, struct{}{})
-	Progressed.Record(d, j.Progress)
+	j.progress(d, Progress{Status: Unassigned, Reason: why})
 	goOn(d, j)
 }
 

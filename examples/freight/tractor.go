@@ -42,7 +42,7 @@ var offer = tessel.Command(Tractors, "offer", func(d *tessel.Decision, t Tractor
 		news.Progress = Progress{Status: Unassigned, Reason: d.Name() + " is docked or out of service"}
 	default:
 		// However many tractors take the move on under this key, only one starts it.
-		commitment := Haul.Owe(d, o.Move, tessel.Key(o.Key), tessel.Deadline(o.By))
+		commitment := Haul.Owe(d, o.Move, tessel.Key(o.Key), tessel.Deadline(o.By), tessel.Destination(o.Crane))
 		assigned.Record(d, Tractor{Job: job, Key: o.Key, Commitment: commitment})
 	}
 	report.Tell(d, job, news)
@@ -65,6 +65,9 @@ func onHaulEnded(d *tessel.Decision, t Tractor, haul tessel.Outcome[Move]) {
 		news.Progress = Progress{Status: Done}
 	case haul.Basis == tessel.KeyClosed, haul.Basis == tessel.ByReport && haul.Reason == keyIsClosed:
 		// Whoever closed the key may never have heard the crane's answer.
+		news.KeyClosed = true
+	case haul.NotStarted:
+		// An operator has found that it never set off. The key stays used, so the job takes its next.
 		news.KeyClosed = true
 	case haul.Basis != tessel.Unstarted:
 		news.Status = Failed
