@@ -20,14 +20,18 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
-// appendToAll returns the servers' CPU for each append.
+// appendToAll passes over a subject that is given nil. It returns the servers' CPU for each subject.
 func (s *site) appendToAll(subjects int, of func(i int) *tesselv1.Append) time.Duration {
 	const inFlight = 4000
 	var unsaved atomic.Int64
 	slots, cpu := make(chan struct{}, inFlight), s.cpu()
 	for i := range subjects {
+		command := of(i)
+		if command == nil {
+			continue
+		}
 		slots <- struct{}{}
-		request := &tesselv1.SendRequest{Subject: fmt.Sprint("yard/log/job-", i), Command: "append.proto", Data: pb.Encode(of(i))}
+		request := &tesselv1.SendRequest{Subject: fmt.Sprint("yard/log/job-", i), Command: "append.proto", Data: pb.Encode(command)}
 		s.client.SendAsync(request, time.Now().Add(patience), func(receipt *tesselv1.Receipt) {
 			if receipt.Status != tesselv1.Status_SAVED {
 				unsaved.Add(1)
@@ -52,6 +56,7 @@ func BenchmarkListings(b *testing.B) {
 			s := startSiteWith(b, map[string]config.Target{"crane": {URL: config.CounterURL}})
 			random, began, event := rand.New(rand.NewPCG(1, 2)), time.Now(), []*tesselv1.Event{{Type: "moved"}}
 			vessels, apart := rand.NewZipf(random, 1.1, 1, 300), subjects/1000
+			isLate := func(i int) bool { return i%(10*apart) == 0 || i%10 == 1 }
 			s.appendToAll(subjects, func(i int) *tesselv1.Append {
 				job := &tesselv1.Append{Events: event, Labels: map[string]string{"vessel": fmt.Sprint(vessels.Uint64()), "terminal": "yard"}}
 				job.Due = &tesselv1.Due{By: timestamppb.New(began.Add(-time.Duration(random.IntN(86_400)) * time.Second)), Reason: "waiting for a tractor"}
@@ -68,12 +73,20 @@ func BenchmarkListings(b *testing.B) {
 				return job
 			})
 			s.appendToAll(subjects, func(i int) *tesselv1.Append {
-				if i%apart == 0 && i%(10*apart) == 0 || i%10 == 1 {
+				if isLate(i) {
 					return &tesselv1.Append{Events: event}
 				}
 				return &tesselv1.Append{Events: event, Due: new(tesselv1.Due)}
 			})
-			s.timeListings(b)
+			s.timeListings(b, whileLate)
+			s.appendToAll(subjects, func(i int) *tesselv1.Append {
+				if !isLate(i) {
+					return nil
+				}
+				return &tesselv1.Append{Due: new(tesselv1.Due)}
+			})
+			// This passes all the rows that were deleted, as does the count that each leader makes every second.
+			s.timeListings(b, []listing{{"none-late-http", 0, "/v1/subjects?late=true"}})
 			plain := s.appendToAll(200_000, func(int) *tesselv1.Append { return &tesselv1.Append{Events: event} })
 			due := s.appendToAll(200_000, func(int) *tesselv1.Append {
 				return &tesselv1.Append{Events: event, Due: &tesselv1.Due{By: timestamppb.New(time.Now().Add(time.Hour)), Reason: "on its way"}}
@@ -84,7 +97,25 @@ func BenchmarkListings(b *testing.B) {
 	}
 }
 
-func (s *site) timeListings(b *testing.B) {
+// A listing is a command line, or the path of a call by HTTP.
+type listing struct {
+	name  string
+	items int
+	asks  string
+}
+
+var whileLate = []listing{
+	{"label", 1000, "subject list --label vessel=aurora"},
+	{"two-labels", 1000, "subject list --label terminal=yard --label vessel=aurora"},
+	{"label-late", 100, "subject list --label vessel=aurora --late --all-sites"},
+	{"label-late-http", 100, "/v1/subjects?labels=vessel=aurora&late=true"},
+	{"worst-50-http", 50, "/v1/subjects?late=true&limit=50"},
+	{"destination", 100, "commitment list --destination crane-14"},
+	{"destination-http", 100, "/v1/commitments?destination=crane-14"},
+	{"unindexed", 0, "commitment list --state open --action none"},
+}
+
+func (s *site) timeListings(b *testing.B, listings []listing) {
 	overHTTP := func(path string) func() string {
 		return func() string {
 			response, err := http.Get("http://" + s.Servers[0].API + path) //nolint:noctx // The benchmark has its own limit.
@@ -98,33 +129,24 @@ func (s *site) timeListings(b *testing.B) {
 	byCommand := func(line string) func() string {
 		return func() string {
 			var out strings.Builder
-			require.Zero(b, cli.Run(b.Context(), append(strings.Fields(line), "--server", strings.Join(s.Addresses(), ",")), nil, &out, &out), &out)
+			require.Zero(b, cli.Run(b.Context(), append(strings.Fields(line), "--server", strings.Join(s.Addresses(), ",")), nil, &out, &out), "%s: %s", line, &out)
 			return out.String()
 		}
 	}
-	for _, listing := range []struct {
-		name  string
-		items int
-		read  func() string
-	}{
-		{"label", 1000, byCommand("subject list --label vessel=aurora")},
-		{"two-labels", 1000, byCommand("subject list --label terminal=yard --label vessel=aurora")},
-		{"label-late", 100, byCommand("subject list --label vessel=aurora --late --all-sites")},
-		{"label-late-http", 100, overHTTP("/v1/subjects?labels=vessel=aurora&late=true")},
-		{"worst-50-http", 50, overHTTP("/v1/subjects?late=true&limit=50")},
-		{"destination", 100, byCommand("commitment list --destination crane-14")},
-		{"destination-http", 100, overHTTP("/v1/commitments?destination=crane-14")},
-		{"unindexed", 0, byCommand("commitment list --state open --action none")},
-	} {
+	for _, listing := range listings {
+		read := byCommand(listing.asks)
+		if strings.HasPrefix(listing.asks, "/") {
+			read = overHTTP(listing.asks)
+		}
 		var took []time.Duration
 		for range 11 {
 			began := time.Now()
-			answer := listing.read()
+			answer := read()
 			took = append(took, time.Since(began))
 			require.Equal(b, listing.items, strings.Count(answer, "yard/log/job-"), listing.name)
 		}
 		slices.Sort(took)
 		b.ReportMetric(took[len(took)/2].Seconds()*1000, listing.name+"-ms")
-		b.Logf("%s: slowest %v", listing.name, took[len(took)-1].Round(100*time.Microsecond))
+		b.ReportMetric(took[len(took)-1].Seconds()*1000, listing.name+"-slowest-ms")
 	}
 }

@@ -30,10 +30,13 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 	if q.GetPageToken() != "" && table(from[0]) == openedTable {
 		from = l.resume(from, at)
 	}
-	if q.GetKey() == "" {
-		v.scan(from, l.index.to, l.visit)
-	} else {
+	switch {
+	case q.GetKey() != "":
 		v.scanKeyed(from, l.index.to, l.visit)
+	case table(from[0]) == openedTable:
+		v.scan(from, l.index.to, l.visit)
+	default:
+		v.scan(from, l.index.to, l.visitUnsettled)
 	}
 	if l.token == "" && l.endSubject() && !l.effort.used && q.GetPageToken() == "" {
 		l.addByOrigin()
@@ -49,6 +52,8 @@ type commitmentPager struct {
 	room, effort page
 	found        []*tesselv1.Commitment
 	token        string
+	// owner is the last subject that visitUnsettled has met.
+	owner string
 
 	// h is the subject that it has come to. In openedTable, next is that one's next ordinal, and each that the table skips is of a
 	// transient or shed commitment. Those are opened from at onwards, which is zero if none is wanted.
@@ -104,6 +109,26 @@ func (l *commitmentPager) visit(key, value []byte) bool {
 	}
 	l.next = ordinal + 1
 	return true
+}
+
+// subjectEffort is how many commitments of one subject take as long to read as the first of another, which may be anywhere on the disk.
+// Without it, a page of a large site took longer than a caller waits.
+const subjectEffort = 4
+
+// visitUnsettled is visit for an index that has all of its commitments, each with a row. It reads a subject's head only for one that passes.
+func (l *commitmentPager) visitUnsettled(key, id []byte) bool {
+	owner, _ := cutText(key[l.index.subjectAt:])
+	if owner != l.owner {
+		l.owner, l.effort.items = owner, max(l.effort.items-subjectEffort, 0)
+	}
+	row := l.commitments.named(owner, string(id))
+	if c := commitment.Shown(row); !passes(c, l.q) {
+		return l.effort.fits(c.SizeVT()) || l.endBefore(key)
+	}
+	if l.h == nil || l.h.subject != owner {
+		l.h = l.head(owner)
+	}
+	return l.add(key, row)
 }
 
 func (l *commitmentPager) endSubject() bool { return l.h == nil || l.addTransient(l.h.Opened) }
