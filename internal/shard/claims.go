@@ -52,7 +52,7 @@ func (c *LoneClaim) parcelIn(p *claimParts) *pb.Parcel {
 // More claims than these, in a shard or of one subject, are a backlog. It is left to the tables.
 const (
 	mostUnwrittenClaims = 4096
-	mostClaimsOfOne     = 128
+	mostClaimsOfOne     = 512
 )
 
 type unwrittenClaim struct {
@@ -118,7 +118,12 @@ func (u *unwrittenClaims) take(h *head, q queue, id string) (taken unwrittenClai
 
 func (u *unwrittenClaims) remove(subject hashmap.Print, from, to int) {
 	claims := u.bySubject.Get(subject)
-	if *claims, u.count = slices.Delete(*claims, from, to), u.count-(to-from); len(*claims) > 0 {
+	if u.count -= to - from; to == from+1 && to < len(*claims)/2 { // A busy subject's oldest go first, so the front is the less to move.
+		copy((*claims)[1:], (*claims)[:from])
+		(*claims)[0], *claims = unwrittenClaim{}, (*claims)[1:]
+		return
+	}
+	if *claims = slices.Delete(*claims, from, to); len(*claims) > 0 {
 		return
 	}
 	if len(u.spare) < mostSpareLists {

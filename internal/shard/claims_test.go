@@ -71,7 +71,7 @@ func TestWhatJoinsAClaimInItsQueueIsReported(t *testing.T) {
 func TestABacklogOfClaimsIsWritten(t *testing.T) {
 	r, d := newRig(t), newDeferrer(t, 1<<30)
 	var log [][]byte
-	for n, count := range []int{200, 100} {
+	for n, count := range []int{600, 100} {
 		var opens changes
 		for i := range count {
 			opens = append(opens, keyed(fmt.Sprint("c", i), fmt.Sprint("k", i)))

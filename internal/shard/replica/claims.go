@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -29,13 +30,15 @@ func (t claimTrip) bytes() int {
 func (c *courier) addClaims(claims []shard.LoneClaim) {
 	now, trips := c.Clock.Uptime(), make([]claimTrip, 0, len(claims))
 	batches := shard.BatchesClaims(c.tenure.format.Load()) && !c.held()
+	claims = slices.Clone(claims)
 	c.mu.Lock()
-	for _, claim := range claims {
+	for i := range claims {
+		claim := &claims[i]
 		q := c.track(claim.Queue(), now)
 		if q == nil {
 			continue
 		}
-		q.claim = &claim
+		q.claim = claim
 		if way, t := c.routeOf(q), (claimTrip{c, q}); batches && way.tripBytes <= maxTripBytes && c.Reachable(q.Queue) == nil {
 			way.tripBytes, trips = way.tripBytes+t.bytes(), append(trips, t)
 		} else {
@@ -53,7 +56,7 @@ func (t claimTrip) answered(granted, first bool) {
 	case !granted || t.held():
 		t.end(q, trip{bytes: bytes})
 	default:
-		t.passGrant(q, bytes, q.claim.Commitment, first, q.claim.Granted)
+		t.passGrant(q, bytes, q.claim.Commitment, first, nil)
 	}
 }
 

@@ -266,7 +266,7 @@ func (c *courier) deliver(q *outgoing, parcels *pb.Parcels, bytes int) {
 		case c.held():
 			c.end(q, trip{bytes: bytes}) // They are delivered again, as repeats, when the hold ends.
 		case grantsAlone(parcels, delivery.Delivered):
-			c.passGrant(q, bytes, parcels.Parcels[0].GetClaim(), delivery.Delivered.Verdicts[0].Unstarted, delivery.GetDelivered)
+			c.passGrant(q, bytes, parcels.Parcels[0].GetClaim(), delivery.Delivered.Verdicts[0].Unstarted, delivery.Delivered)
 		default:
 			c.record(q, bytes, delivery.Delivered)
 		}
@@ -311,14 +311,17 @@ func grantsAlone(front *pb.Parcels, d *pb.Delivered) bool {
 }
 
 // passGrant offers a lone claim's grant to this server's host, whose step then also takes the claim off its queue.
-// Otherwise it goes through the inbox, where a first grant that started no call proves that none will.
-func (c *courier) passGrant(q *outgoing, bytes int, id string, first bool, delivered func() *pb.Delivered) {
+// Otherwise it goes through the inbox, where a first grant that started no call proves that none will. delivered is nil for a batch's.
+func (c *courier) passGrant(q *outgoing, bytes int, id string, first bool, delivered *pb.Delivered) {
 	done := func(recorded, used bool) {
 		if recorded {
 			c.end(q, trip{bytes: bytes, moved: true})
 			return
 		}
-		d := delivered().CloneVT()
+		d := delivered.CloneVT()
+		if d == nil {
+			d = q.claim.Granted()
+		}
 		d.Verdicts[0].Unstarted = first && !used
 		c.record(q, bytes, d)
 	}

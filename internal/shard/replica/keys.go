@@ -23,6 +23,9 @@ func (r *Replica) KeySealer() (KeySealer, bool) {
 	return KeySealer{r, t}, t != nil && shard.SealsKeys(t.format.Load())
 }
 
+// HasGranted reports whether the replica has granted a key since it was opened.
+func (r *Replica) HasGranted() bool { return r.hasGranted.Load() }
+
 // Take proposes a step, and reports whether it was applied.
 func (k KeySealer) Take(ctx context.Context, step *pb.KeyStep) bool {
 	command, answer := pb.Encode(&pb.Command{Command: &pb.Command_KeyStep{KeyStep: step}}), make(chan []*pb.Result, 1)

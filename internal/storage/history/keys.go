@@ -114,8 +114,11 @@ func (k *Keeper) nextKeyStep(ctx context.Context, w *keyWork, leads bool) (*pb.K
 	return nil, nil
 }
 
-// hasKeys looks once for each checkpoint.
+// hasKeys looks once for each checkpoint. A grant spares that wait, in which a busy shard would gather many rows to shed.
 func (w *keyWork) hasKeys() bool {
+	if w.HasGranted() {
+		return true
+	}
 	at := w.State().Durable() + 1
 	if at == w.bareAt {
 		return false
