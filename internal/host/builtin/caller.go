@@ -81,7 +81,7 @@ type caller struct {
 func newCaller(target Target) *caller {
 	c := &caller{
 		target: target,
-		calls:  sender.New(target.URL, sender.Options{Timeout: target.Timeout, Reuse: target.ReuseConnections, System: target.System}),
+		calls:  sender.New(target.URL, sender.Options{Timeout: target.Timeout, Reuse: target.ReuseConnections, System: target.System, Terse: true}),
 		checks: sender.New(target.CheckURL, sender.Options{Timeout: target.Timeout, System: target.System}),
 	}
 	if target.Dial != nil {

@@ -56,6 +56,10 @@ type conn struct {
 	limit   io.LimitedReader
 	reader  *bufio.Reader
 	request []byte
+	// system is the last id that a plain reply stated, which spares a copy of the next.
+	system string
+	// resets is as in resetOnClose.
+	resets bool
 	// idleSince is zero until it has carried a call.
 	idleSince time.Time
 	// challenged means that the target's handshake asked for a certificate.
@@ -170,7 +174,12 @@ func (c *conn) endWith(ctx context.Context) bool {
 
 // resetOnClose has the system drop what it has not delivered when the socket is closed, or the process dies.
 // Otherwise a call that a cut has held goes out when that ends, though it has been ruled on since.
+// One that is kept stays so between calls, when it has nothing to drop.
 func (c *conn) resetOnClose(reset bool) {
+	if c.resets == reset {
+		return
+	}
+	c.resets = reset
 	seconds := -1
 	if reset {
 		seconds = 0
@@ -188,6 +197,7 @@ func (c *conn) abort() {
 // hangUp is abort, with TLS's goodbye.
 func (c *conn) hangUp() {
 	c.unwatch()
+	c.resetOnClose(false)
 	_ = c.Close()
 }
 

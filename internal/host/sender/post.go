@@ -46,6 +46,8 @@ type Options struct {
 	// Header goes with every request. Of those that the sender writes, it may have only Content-Type.
 	Header http.Header
 	TLS    *tls.Config
+	// Terse lets a success come without its Header.
+	Terse bool
 	// System, if set, is the id that the other end must state.
 	System string
 }
@@ -54,10 +56,10 @@ type Options struct {
 type Endpoint struct {
 	conns
 	// head is the request line and the headers that never change, unless invalid says why there can be none.
-	head    []byte
-	invalid error
-	typed   bool
-	timeout time.Duration
+	head         []byte
+	invalid      error
+	typed, terse bool
+	timeout      time.Duration
 	// stated is nil unless it expects a system.
 	system string
 	stated *statement
@@ -91,7 +93,7 @@ func New(address string, options Options) *Endpoint {
 	}
 	e.head = bytes.TrimSuffix(bytes.Replace(head.Bytes(), []byte("\r\nContent-Length: 0\r\n"), []byte("\r\n"), 1), []byte("\r\n"))
 	e.expect(options.System, to.Scheme)
-	e.typed = request.Header.Get("Content-Type") != ""
+	e.typed, e.terse = request.Header.Get("Content-Type") != "", options.Terse
 	e.open(net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), defaultPorts[to.Scheme])), to.Scheme == "https", options)
 	return e
 }
@@ -157,16 +159,16 @@ func (e *Endpoint) Post(ctx context.Context, request *Request) (answer Reply, se
 		return Reply{}, false, err
 	}
 	c.resetOnClose(true)
-	answer, reusable, err := c.exchange(e.appendHead(c.request[:0], request), request.Body)
-	if err == nil {
+	answer, reusable, err := c.exchange(e.appendHead(c.request[:0], request), request.Body, e.terse)
+	sent = err == nil || !c.turnedAway(err)
+	switch {
+	case reusable && ctx.Err() == nil:
+		e.keep(c)
+		return answer, true, nil
+	case err == nil:
 		c.resetOnClose(false)
 	}
-	sent = !c.turnedAway(err)
-	if reusable && ctx.Err() == nil {
-		e.keep(c)
-	} else {
-		c.abort()
-	}
+	c.abort()
 	if broken, is := errors.AsType[*brokenExchange](err); is && ctx.Err() != nil {
 		broken.cause = ctx.Err()
 	} else if is && !time.Now().Before(deadline) {
@@ -198,6 +200,7 @@ func (e *Endpoint) ready(ctx context.Context) (*conn, time.Time, error) {
 		if err == nil && c.SetDeadline(deadline) == nil && c.endWith(ctx) && c.sound() {
 			return c, deadline, nil
 		}
+		c.resetOnClose(false)
 		c.abort()
 		if err != nil || c.idleSince.IsZero() {
 			return nil, time.Time{}, cmp.Or(err, errors.New("the target closed the connection before anything was sent"))
@@ -247,7 +250,7 @@ func appendEscaped(to []byte, text string) []byte {
 
 // exchange writes a request and reads its reply. A target may answer before it has read all of a request.
 // If it refuses, the rest is not needed. If it accepts, that counts only once the rest has reached it.
-func (c *conn) exchange(head, body []byte) (_ Reply, reusable bool, _ error) {
+func (c *conn) exchange(head, body []byte, terse bool) (_ Reply, reusable bool, _ error) {
 	if len(body) <= smallBody {
 		head, body = append(head, body...), nil
 		c.request = head
@@ -257,7 +260,7 @@ func (c *conn) exchange(head, body []byte) (_ Reply, reusable bool, _ error) {
 	if unwritten == nil && body != nil {
 		rest = c.writeAside(body)
 	}
-	answer, reusable, err := c.readReply()
+	answer, reusable, err := c.readReply(terse)
 	if err != nil || answer.Ending() != kind.Done {
 		return answer, false, err // It may have left the body unread, and close because of that.
 	}
@@ -282,24 +285,57 @@ func (c *conn) writeAside(body []byte) <-chan error {
 	return written
 }
 
-func (c *conn) readReply() (answer Reply, reusable bool, _ error) {
+func (c *conn) readReply(terse bool) (answer Reply, reusable bool, _ error) {
 	c.limit.N = ReplyBytes
+	if terse {
+		if _, err := c.reader.Peek(1); err != nil {
+			return Reply{}, false, &brokenExchange{"no reply", endedEarly(err)}
+		}
+		buffered, _ := c.reader.Peek(c.reader.Buffered())
+		if head, plain := parsePlain(buffered); plain {
+			return c.readPlain(head)
+		}
+	}
 	response, err := readFinal(c.reader) //nolint:bodyclose // Closing the body would read it to its end, which an endless one does not have.
 	if err != nil {
 		return Reply{}, false, &brokenExchange{"no reply", err}
 	}
-	answer = Reply{Status: response.StatusCode, Header: response.Header}
+	answer = Reply{Status: response.StatusCode, Header: response.Header, system: response.Header.Get(systemHeader)}
 	if answer.Status == http.StatusSwitchingProtocols {
 		return answer, false, nil
 	}
 	c.limit.N = unlimited
 	if answer.Body, err = readBody(response); err != nil {
-		return Reply{}, false, &brokenExchange{fmt.Sprintf("the reply broke off after HTTP %d", answer.Status), err}
+		return Reply{}, false, brokeOff(answer, err)
 	}
 	if len(answer.Body) > ReplyBytes {
 		answer.Body, answer.Oversize = nil, true
 	}
 	return answer, !answer.Oversize && !response.Close, nil
+}
+
+func (c *conn) readPlain(head plainHead) (answer Reply, reusable bool, _ error) {
+	if string(head.system) != c.system {
+		c.system = string(head.system)
+	}
+	answer, c.limit.N = Reply{Status: head.status, Body: make([]byte, head.bodyBytes), system: c.system}, unlimited
+	_, _ = c.reader.Discard(head.bytes) // They are buffered.
+	if _, err := io.ReadFull(c.reader, answer.Body); err != nil {
+		return Reply{}, false, brokeOff(answer, endedEarly(err))
+	}
+	return answer, !head.closes, nil
+}
+
+func brokeOff(answer Reply, err error) error {
+	return &brokenExchange{fmt.Sprintf("the reply broke off after HTTP %d", answer.Status), err}
+}
+
+// endedEarly names the end of the stream as net/http does.
+func endedEarly(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
 }
 
 // readFinal passes over interim replies, such as 100 Continue.

@@ -17,10 +17,15 @@ type Reply struct {
 	// Body is nil if it was Oversize.
 	Body     []byte
 	Oversize bool
+	// system is the id that it states.
+	system string
 }
 
 // String names where a redirect points, without the user and the query, which may hold secrets.
 func (r Reply) String() string {
+	if r.Status == http.StatusOK && !r.Oversize {
+		return "HTTP 200"
+	}
 	text := "HTTP " + strconv.Itoa(r.Status)
 	if r.Status/100 == 3 {
 		if to, err := url.Parse(r.Header.Get("Location")); err == nil && to.Host+to.Path != "" {

@@ -50,7 +50,7 @@ func (e *Endpoint) expect(system, scheme string) {
 
 // Stranger is nil unless an answer lacks the id of the system that the endpoint expects.
 func (e *Endpoint) Stranger(answer Reply) error {
-	switch stated := answer.Header.Get(systemHeader); {
+	switch stated := answer.system; {
 	case e.system == "" || stated == e.system:
 		return nil
 	case stated == "":
@@ -64,7 +64,7 @@ func (e *Endpoint) Stranger(answer Reply) error {
 func (e *Endpoint) noteAnswer(answer Reply) {
 	switch {
 	case e.system == "":
-	case answer.Header.Get(systemHeader) == e.system:
+	case answer.system == e.system:
 		e.stated.Store(new(time.Now()))
 	default:
 		e.stated.Store(nil)
@@ -88,7 +88,7 @@ func (e *Endpoint) confirmSystem(ctx context.Context) error {
 	if err := c.SetDeadline(deadline); err != nil || !c.endWith(ctx) {
 		return cmp.Or(err, ctx.Err())
 	}
-	answer, _, err := c.exchange(fmt.Appendf(nil, "%s%s\r\n", http.MethodOptions, bytes.TrimPrefix(e.head, []byte(http.MethodPost))), nil)
+	answer, _, err := c.exchange(fmt.Appendf(nil, "%s%s\r\n", http.MethodOptions, bytes.TrimPrefix(e.head, []byte(http.MethodPost))), nil, false)
 	if e.noteAnswer(answer); err == nil {
 		err = e.Stranger(answer)
 	}
