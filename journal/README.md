@@ -90,6 +90,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Writing rows back](writing-rows-back.md): a trail of changes, and how readers find what is only in memory.
 - [New subjects](new-subjects.md): what the first step costs, and a look at messages and timers.
 - [A keyed commitment in two entries](keys-in-two-entries.md): releasing before the grant, and what proves that no call started.
+- [A cold host's pace](a-cold-hosts-pace.md): beginning at the limits that other hosts have learnt.
 - [Claims in batches](claims-in-batches.md): what a chosen key costs, and what is left.
 - [Open commitments, written back](commitments-written-back.md): no rows until they are needed, and loads from memory.
 - [Folding commitments](commitments-fold.md): a fulfilled one is read from the journal.

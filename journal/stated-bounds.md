@@ -26,7 +26,7 @@ Tying "quick" to the timeout costs a few seconds, and serves targets of a second
 
 The timeout had to go from 10 s to 60: at 10, every rule above overruns four of the five. So four of those five tests pass because both the bound and the default timeout changed.
 
-**A restarted host.** Beginning at 16 starts its 60 calls in 210 ms, and takes the hidden queue of ten hosts to 70 s. Beginning at 8 gains nothing, and gives 51 s. So it begins at 4, as before, and `min_calls` raises that.
+**A restarted host.** Beginning at 16 starts its 60 calls in 210 ms, and takes the hidden queue of ten hosts to 70 s. Beginning at 8 gains nothing, and gives 51 s. So it begins at 4, unless [its peers know better](a-cold-hosts-pace.md).
 
 **Slots.** Earned slots were capped at 15 times the present limit of calls, so each dip of the limit threw them away, and releases then cost a third entry. While calls are quicker than saves, the cap now follows the declared bound.
 

@@ -3,6 +3,7 @@ package host
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
@@ -48,6 +49,12 @@ func (h *Host) Settling() int64 { return h.actors.Settling.Young() }
 
 // Breakers lists the destinations whose calls or checks keep failing or waiting.
 func (h *Host) Breakers() []*tesselv1.Breaker { return h.executor.Troubles() }
+
+// Paces returns the limits on calls that the host has learnt.
+func (h *Host) Paces() []*pb.Pace { return h.executor.Paces() }
+
+// TakePaces lets it begin at the limits of the hosts that are heard.
+func (h *Host) TakePaces(hosts []*pb.Presence) { h.executor.TakePaces(hosts) }
 
 // HeldBack reports whether a subject that was woken for a destination would only wait for it.
 func (h *Host) HeldBack(kind, action, destination string) bool {

@@ -141,6 +141,9 @@ func (n *lifetime) run(replicas reconciler.Replicas) {
 	n.spawn(n.followRoom)
 	n.spawn(n.announceUnreadable)
 	n.spawn(n.announceExpiry)
+	if len(actionNames(n.cfg.Kinds)) > 0 {
+		n.spawn(n.sharePaces)
+	}
 	n.shareRevocations()
 	if n.cfg.isServer() {
 		n.spawn(n.roster.RelayCommands)

@@ -119,6 +119,8 @@ type Presence struct {
 	KeyHomes map[string]string `protobuf:"bytes,710,rep,name=key_homes,json=keyHomes,proto3" json:"key_homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// From a server.
 	KeyRules *KeyRules `protobuf:"bytes,711,opt,name=key_rules,json=keyRules,proto3" json:"key_rules,omitempty"`
+	// The limits on calls that it has learnt.
+	Paces []*Pace `protobuf:"bytes,720,rep,name=paces,proto3" json:"paces,omitempty"`
 	// From a founder that has no map and no replica: a random id, which is stored on its disk.
 	UnusedDisk uint64 `protobuf:"fixed64,75,opt,name=unused_disk,json=unusedDisk,proto3" json:"unused_disk,omitempty"`
 	// How far its wall clock is ahead of the site's time. 0 unless that is a second or more.
@@ -520,6 +522,13 @@ func (x *Presence) GetKeyHomes() map[string]string {
 func (x *Presence) GetKeyRules() *KeyRules {
 	if x != nil {
 		return x.KeyRules
+	}
+	return nil
+}
+
+func (x *Presence) GetPaces() []*Pace {
+	if x != nil {
+		return x.Paces
 	}
 	return nil
 }
@@ -1698,11 +1707,82 @@ func (x *Lifetimes) GetWitnessed() []uint64 {
 	return nil
 }
 
+// Pace is what a host has found that one destination can take from it.
+type Pace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As KIND/ACTION.
+	Action      string `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
+	Destination string `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	// How many calls at once, and how many more releases.
+	Calls         uint32 `protobuf:"varint,3,opt,name=calls,proto3" json:"calls,omitempty"`
+	Ahead         uint32 `protobuf:"varint,4,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pace) Reset() {
+	*x = Pace{}
+	mi := &file_tessel_cluster_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pace) ProtoMessage() {}
+
+func (x *Pace) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pace.ProtoReflect.Descriptor instead.
+func (*Pace) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Pace) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *Pace) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *Pace) GetCalls() uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *Pace) GetAhead() uint32 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
 var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\x8a\x18\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xc1\x18\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1763,7 +1843,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\adormant\x18\xb1\x03 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\adormant\x12J\n" +
 	"\atargets\x18\x93\x02 \x03(\v2%.tessel.cluster.Presence.TargetsEntryB\b\xf8\xf3(\x06\x80\xf4(\x01R\atargets\x12N\n" +
 	"\tkey_homes\x18\xc6\x05 \x03(\v2&.tessel.cluster.Presence.KeyHomesEntryB\b\xf8\xf3(\a\x80\xf4(\x01R\bkeyHomes\x12@\n" +
-	"\tkey_rules\x18\xc7\x05 \x01(\v2\x18.tessel.cluster.KeyRulesB\b\xf8\xf3(\a\x80\xf4(\x01R\bkeyRules\x12\x1f\n" +
+	"\tkey_rules\x18\xc7\x05 \x01(\v2\x18.tessel.cluster.KeyRulesB\b\xf8\xf3(\a\x80\xf4(\x01R\bkeyRules\x125\n" +
+	"\x05paces\x18\xd0\x05 \x03(\v2\x14.tessel.cluster.PaceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05paces\x12\x1f\n" +
 	"\vunused_disk\x18K \x01(\x06R\n" +
 	"unusedDisk\x12\"\n" +
 	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x12\x1a\n" +
@@ -1894,7 +1975,12 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a9\n" +
 	"\vRivalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"r\n" +
+	"\x04Pace\x12\x16\n" +
+	"\x06action\x18\x01 \x01(\tR\x06action\x12 \n" +
+	"\vdestination\x18\x02 \x01(\tR\vdestination\x12\x14\n" +
+	"\x05calls\x18\x03 \x01(\rR\x05calls\x12\x14\n" +
+	"\x05ahead\x18\x04 \x01(\rR\x05ahead:\x04\xf8\xf3(\aB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_peer_proto_rawDescOnce sync.Once
@@ -1908,7 +1994,7 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),               // 0: tessel.cluster.Presence
 	(*WorkerCommands)(nil),         // 1: tessel.cluster.WorkerCommands
@@ -1926,75 +2012,77 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*RescueReport)(nil),           // 13: tessel.cluster.RescueReport
 	(*Inquiry)(nil),                // 14: tessel.cluster.Inquiry
 	(*Lifetimes)(nil),              // 15: tessel.cluster.Lifetimes
-	nil,                            // 16: tessel.cluster.Presence.LeadsEntry
-	nil,                            // 17: tessel.cluster.Presence.UpgradesEntry
-	nil,                            // 18: tessel.cluster.Presence.GroupsEntry
-	nil,                            // 19: tessel.cluster.Presence.FindingsEntry
-	nil,                            // 20: tessel.cluster.Presence.VerdictsEntry
-	nil,                            // 21: tessel.cluster.Presence.BootsEntry
-	nil,                            // 22: tessel.cluster.Presence.TargetsEntry
-	nil,                            // 23: tessel.cluster.Presence.KeyHomesEntry
-	nil,                            // 24: tessel.cluster.Lifetimes.LatestEntry
-	nil,                            // 25: tessel.cluster.Lifetimes.RivalsEntry
-	(tesselv1.HostClass)(0),        // 26: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),    // 27: tessel.v1.HostStatus
-	(*Lineage)(nil),                // 28: tessel.cluster.Lineage
-	(*KeyRules)(nil),               // 29: tessel.cluster.KeyRules
-	(*tesselv1.Code)(nil),          // 30: tessel.v1.Code
-	(*HistoryReport)(nil),          // 31: tessel.cluster.HistoryReport
-	(*tesselv1.Unreadable)(nil),    // 32: tessel.v1.Unreadable
-	(*tesselv1.ArchiveStatus)(nil), // 33: tessel.v1.ArchiveStatus
-	(*Query)(nil),                  // 34: tessel.cluster.Query
-	(*Result)(nil),                 // 35: tessel.cluster.Result
-	(*Answer)(nil),                 // 36: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil),   // 37: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),       // 38: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),     // 39: tessel.v1.ShardLoss
-	(*GroupReport)(nil),            // 40: tessel.cluster.GroupReport
+	(*Pace)(nil),                   // 16: tessel.cluster.Pace
+	nil,                            // 17: tessel.cluster.Presence.LeadsEntry
+	nil,                            // 18: tessel.cluster.Presence.UpgradesEntry
+	nil,                            // 19: tessel.cluster.Presence.GroupsEntry
+	nil,                            // 20: tessel.cluster.Presence.FindingsEntry
+	nil,                            // 21: tessel.cluster.Presence.VerdictsEntry
+	nil,                            // 22: tessel.cluster.Presence.BootsEntry
+	nil,                            // 23: tessel.cluster.Presence.TargetsEntry
+	nil,                            // 24: tessel.cluster.Presence.KeyHomesEntry
+	nil,                            // 25: tessel.cluster.Lifetimes.LatestEntry
+	nil,                            // 26: tessel.cluster.Lifetimes.RivalsEntry
+	(tesselv1.HostClass)(0),        // 27: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),    // 28: tessel.v1.HostStatus
+	(*Lineage)(nil),                // 29: tessel.cluster.Lineage
+	(*KeyRules)(nil),               // 30: tessel.cluster.KeyRules
+	(*tesselv1.Code)(nil),          // 31: tessel.v1.Code
+	(*HistoryReport)(nil),          // 32: tessel.cluster.HistoryReport
+	(*tesselv1.Unreadable)(nil),    // 33: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 34: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 35: tessel.cluster.Query
+	(*Result)(nil),                 // 36: tessel.cluster.Result
+	(*Answer)(nil),                 // 37: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 38: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 39: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 40: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 41: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	26, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
-	16, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
-	17, // 2: tessel.cluster.Presence.upgrades:type_name -> tessel.cluster.Presence.UpgradesEntry
-	18, // 3: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	27, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
-	19, // 5: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
-	20, // 6: tessel.cluster.Presence.verdicts:type_name -> tessel.cluster.Presence.VerdictsEntry
-	21, // 7: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
-	28, // 8: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
+	27, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	17, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
+	18, // 2: tessel.cluster.Presence.upgrades:type_name -> tessel.cluster.Presence.UpgradesEntry
+	19, // 3: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
+	28, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	20, // 5: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
+	21, // 6: tessel.cluster.Presence.verdicts:type_name -> tessel.cluster.Presence.VerdictsEntry
+	22, // 7: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
+	29, // 8: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
 	12, // 9: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
-	22, // 10: tessel.cluster.Presence.targets:type_name -> tessel.cluster.Presence.TargetsEntry
-	23, // 11: tessel.cluster.Presence.key_homes:type_name -> tessel.cluster.Presence.KeyHomesEntry
-	29, // 12: tessel.cluster.Presence.key_rules:type_name -> tessel.cluster.KeyRules
-	30, // 13: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
-	31, // 14: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
-	32, // 15: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	33, // 16: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
-	1,  // 17: tessel.cluster.Presence.worker_commands:type_name -> tessel.cluster.WorkerCommands
-	2,  // 18: tessel.cluster.Presence.expiry:type_name -> tessel.cluster.Expiry
-	6,  // 19: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	34, // 20: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	5,  // 21: tessel.cluster.Ask.piece:type_name -> tessel.cluster.StatePiece
-	6,  // 22: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	35, // 23: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	36, // 24: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	5,  // 25: tessel.cluster.Reply.piece:type_name -> tessel.cluster.StatePiece
-	6,  // 26: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	37, // 27: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	6,  // 28: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	38, // 29: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	12, // 30: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
-	0,  // 31: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
-	39, // 32: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	24, // 33: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
-	25, // 34: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
-	3,  // 35: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
-	40, // 36: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	23, // 10: tessel.cluster.Presence.targets:type_name -> tessel.cluster.Presence.TargetsEntry
+	24, // 11: tessel.cluster.Presence.key_homes:type_name -> tessel.cluster.Presence.KeyHomesEntry
+	30, // 12: tessel.cluster.Presence.key_rules:type_name -> tessel.cluster.KeyRules
+	16, // 13: tessel.cluster.Presence.paces:type_name -> tessel.cluster.Pace
+	31, // 14: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
+	32, // 15: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
+	33, // 16: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	34, // 17: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	1,  // 18: tessel.cluster.Presence.worker_commands:type_name -> tessel.cluster.WorkerCommands
+	2,  // 19: tessel.cluster.Presence.expiry:type_name -> tessel.cluster.Expiry
+	6,  // 20: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	35, // 21: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	5,  // 22: tessel.cluster.Ask.piece:type_name -> tessel.cluster.StatePiece
+	6,  // 23: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	36, // 24: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	37, // 25: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	5,  // 26: tessel.cluster.Reply.piece:type_name -> tessel.cluster.StatePiece
+	6,  // 27: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	38, // 28: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	6,  // 29: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	39, // 30: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	12, // 31: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
+	0,  // 32: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
+	40, // 33: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	25, // 34: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
+	26, // 35: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
+	3,  // 36: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
+	41, // 37: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -2013,7 +2101,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/fifo"
 )
 
@@ -33,6 +34,8 @@ type Pool struct {
 	load     int
 	tidiedAt time.Duration
 	cancels  cancelRun
+	// told has its share of the other hosts' paces, by destination.
+	told map[string]*pb.Pace
 	// line has the destinations that wait for room for one call.
 	line fifo.Queue[*destination]
 }
@@ -45,7 +48,9 @@ func (p *Pool) serves(action string) bool {
 }
 
 func (p *Pool) newDestination(name string) *destination {
-	return &destination{pool: p, name: name, limit: p.newLimit(name != "")}
+	d := &destination{pool: p, name: name, limit: p.newLimit(name != "")}
+	d.takePace()
+	return d
 }
 
 // enter returns a destination, which is not forgotten until it is left.
