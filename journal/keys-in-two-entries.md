@@ -34,6 +34,15 @@ Each call then waited for a `Confirm`, the queue behind it went stale, and the d
 
 The promise checker took a keyed commitment that was cancelled unasked for a loser only if it had never been released. Seven of thirty seeded days failed on that. It now also allows one release, in the opening entry, if no entry records a grant. That its action never started is checked as before.
 
+## Around the confirmation
+
+With two entries a profile still showed little work on keys, and everything else at twice its plain cost. Two causes were found by reading.
+
+- A batch of claims shared its server's queue for that shard with steps, and answers leave that queue in order. So every step waited for the confirmation of the claims before it. Claims now have a queue of their own.
+- Each batch had both followers apply at once, where they would gather 32 KiB first. Now a leader has one question open at a time, which covers all that was granted meanwhile. It goes to the follower that last agreed, and to the other after 10 ms.
+
+A new shard also waited for its first checkpoint before it began a generation of keys, and then moved all its rows there one by one: 5.5% of a short run. Its first grant now does.
+
 ## Beside the other features
 
 | With | Test |

@@ -37,3 +37,12 @@ The reload decides it anyway. nginx loses no call on a new connection, and about
 
 A close whose last packet acknowledges none of the request shows that the server had not read it. That would clear many of these doubts, but it is
 inference from TCP, through any proxy, and a wrong one would run an action twice.
+
+## Trimming the call
+
+net/http took 2.5 µs and ten objects to read a reply of three headers, and a parser of the usual head takes 0.3 µs and one (`sender.BenchmarkReadingAReply`).
+It takes only a success of a stated length whose head has come whole, and leaves all else unread for net/http. A seeded test compares the two on 40,000 replies, half of them spoilt.
+A kept connection also stays set to reset on close, which saves two of a call's eight system calls. Together they took a commitment by HTTP from 136 objects to 120, with the rig's server.
+
+In a profile afterwards the call is a tenth of the servers' CPU, and nine tenths of that is the kernel: the write, the reads, the peek before and the check of delivery after. Each of the last two guards a promise.
+The count of 2.35 entries in `test/cost` is the rig's. Its saves take as long as its calls, so 500 subjects rightly queue for 64 calls. On real processes a keyed commitment by HTTP took 2.10.
