@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -185,13 +186,8 @@ func TestASuccessorThatFindsTheKeyFreeCarriesTheCommitmentOut(t *testing.T) {
 
 func TestASuccessorDoubtsAnEarlyReleaseThatMayHaveBeenGranted(t *testing.T) {
 	for name, before := range map[string]func(*keyedLift){
-		"it was granted": func(l *keyedLift) { l.claim() },
-		"the key's shard has had a loss": func(l *keyedLift) {
-			for _, ruling := range []*pb.LossRuling{{Ruling: &pb.LossRuling_Open{Open: true}}, {Ruling: &pb.LossRuling_Close{}}} {
-				ruling.By, ruling.Reason = "operator", "files of keys are gone"
-				l.site.accept(&pb.Command{Command: &pb.Command_LossRuling{LossRuling: ruling}})
-			}
-		},
+		"it was granted":                 func(l *keyedLift) { l.claim() },
+		"the key's shard has had a loss": (*keyedLift).loseKeys,
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
@@ -225,4 +221,53 @@ func TestACallWhoseKeyIsTakenAwayIsNotCalledUnstarted(t *testing.T) {
 		synctest.Wait()
 		requireSettled(t, s, l.id, fulfilled, tesselv1.Basis_REPORT, 1)
 	})
+}
+
+func TestNoRulingIsTakenOnAnEarlyReleaseUntilItsKeyIsDecided(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		winner := releasedEarly(s)
+		require.True(t, winner.claim())
+		winner.offer(true)
+		loser := winner.oweUnder(winner.key)
+		requirePutOff := func() {
+			require.Equal(t, inDoubt, loser.shown().State)
+			require.True(t, refusal.Is(s.apply(st.Rule(box, loser.id, fulfilled))[0].Refusal, refusal.Unavailable), "its rival's work was taken for its own")
+		}
+		loser.commands.shut()
+		s.chosen.Store(nil)
+		s.fence(loser.node, false)
+		requirePutOff()
+		s.stuck.Store(false)
+		pass(500 * time.Millisecond)
+		s.requireNoClaims()
+		requirePutOff()
+		s.start("b")
+		pass(5 * time.Second)
+		requireSettled(t, s, loser.id, cancelled, tesselv1.Basis_UNSTARTED, 0)
+	})
+}
+
+func TestAnEarlyReleaseThatIsDeniedAfterALossNamesItsRivalAndTakesARuling(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		winner := releasedEarly(s)
+		require.True(t, winner.claim())
+		winner.offer(true)
+		loser := winner.oweUnder(winner.key)
+		loser.loseKeys()
+		loser.succeed()
+		pass(5 * time.Second)
+		require.Equal(t, inDoubt, loser.shown().State)
+		require.Contains(t, loser.shown().LastFailure, winner.id)
+		s.accept(st.Rule(box, loser.id, cancelled))
+		pass(time.Second)
+		requireSettled(t, s, loser.id, cancelled, tesselv1.Basis_RULING, 0)
+	})
+}
+
+// loseKeys leaves the record of a loss, which is closed.
+func (l *keyedLift) loseKeys() {
+	for _, ruling := range []*pb.LossRuling{{Ruling: &pb.LossRuling_Open{Open: true}}, {Ruling: &pb.LossRuling_Close{}}} {
+		ruling.By, ruling.Reason = "operator", "files of keys are gone"
+		l.site.accept(&pb.Command{Command: &pb.Command_LossRuling{LossRuling: ruling}})
+	}
 }

@@ -48,6 +48,29 @@ func (ob *outboxStore) commitGrant(d *draft) {
 	}
 }
 
+// checkKeyIsDecided puts off a ruling on an early release until its holder has the verdict on its key.
+// Until then, what an operator finds under that key may be a rival's work.
+func (ob *outboxStore) checkKeyIsDecided(h *head, c *tesselv1.Commitment) *tesselv1.Refusal {
+	if !commitment.ReleasedEarly(c) || c.EchoMs > 0 {
+		return nil
+	}
+	waits, q := false, queue{h.subject, toKey, c.Promise.Key}
+	if ends := ob.ends(h, q); ends != nil {
+		ob.parcels(q, ends, func(parcel *pb.Parcel) bool {
+			waits = parcel.GetClaim() == c.Id
+			return !waits
+		})
+	}
+	ob.inboxRows(h, 0, func(_, value []byte) bool {
+		waits = waits || decode[tesselv1.InboxItem](value).GetVerdict().GetCommitment() == c.Id
+		return !waits
+	})
+	if !waits {
+		return nil
+	}
+	return refusal.New(refusal.Unavailable, "commitment %s has yet to hear whether it has its key, which may end its doubt; look at it again", c.Id)
+}
+
 func checkHolder(holder *pb.KeyHolder) *tesselv1.Refusal {
 	return checkClaim(holder.GetKey(), holder.GetSubject(), holder.GetCommitment())
 }

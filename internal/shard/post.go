@@ -65,7 +65,7 @@ func (m *Machine) postNote(p *pb.Post) *pb.Result {
 			news, refused = false, wrongState("commitment %s cannot be cancelled, since a report on it waits for its holder", id)
 		}
 		if news {
-			refused = m.checkNotStarted(h, row.Commitment, item.Ruling.Settlement)
+			refused = cmp.Or(m.outboxes.checkKeyIsDecided(h, row.Commitment), m.checkNotStarted(h, row.Commitment, item.Ruling.Settlement))
 			news = refused == nil
 		}
 	default:

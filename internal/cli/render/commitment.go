@@ -105,7 +105,7 @@ func Commitment(c *tesselv1.Commitment) string {
 	}
 	s.add("system", Text(c.System))
 	s.add("accepted", acceptance(c.Acceptance))
-	if !c.State.Settled() {
+	if !c.State.Settled() && !commitment.ReleasedEarly(c) { // That one may never have been sent.
 		s.add("token", commitment.TokenOf(c))
 	}
 	s.add("waiting", Text(c.Wait.GetReason()))

@@ -169,7 +169,8 @@ func OnVerdict(c *tesselv1.Commitment, verdict *tesselv1.KeyVerdict, h Holder) *
 	lost := fmt.Sprintf("key %q is held by commitment %s of %s", c.Promise.Key, verdict.HolderCommitment, verdict.HolderSubject)
 	switch {
 	case c.EchoMs == 0 && c.Release != nil:
-		return RequestCancel(c, h.Self().Name) // A grant that the key's shard has lost may have let it start.
+		// A grant that the key's shard has lost may have let it start. Whoever rules on it must know of the rival.
+		return &Change{Id: c.Id, By: h.Self().Name, Failure: brief(lost), Change: &tesselv1.CommitmentChange_CancelRequested{CancelRequested: true}}
 	case c.EchoMs == 0:
 		return settling(c.Id, unstarted(h.Self().Name, lost))
 	case (Claiming | Released).Has(c):
