@@ -2,7 +2,7 @@ package shard
 
 import (
 	"math"
-	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -61,7 +61,11 @@ func (m *Machine) NextDue() (unixMS int64, ok bool) {
 // signBit, flipped, makes times before 1970 sort first.
 const signBit = 1 << 63
 
-func dueKey(unixMS int64) rowKey { return dueTable.key().number(uint64(unixMS) ^ signBit) }
+func (k rowKey) due(unixMS int64) rowKey {
+	return k.tag(byte(dueTable)).number(uint64(unixMS) ^ signBit)
+}
+
+func dueKey(unixMS int64) rowKey { return keyRoom().due(unixMS) }
 func dueTime(key []byte) int64   { return int64(decodeNumber(key[1:]) ^ signBit) }
 
 // unixMSOf rounds up, so that nothing fires early.
@@ -69,12 +73,12 @@ func unixMSOf(at *timestamppb.Timestamp) int64 {
 	return at.Seconds*1000 + (int64(at.Nanos)+999_999)/1_000_000
 }
 
-// alarmKey returns nil if there is no time.
-func alarmKey(at *timestamppb.Timestamp, subject string, alarm byte, name string) rowKey {
+// alarm returns nil if there is no time.
+func (k rowKey) alarm(at *timestamppb.Timestamp, subject string, alarm byte, name string) rowKey {
 	if at == nil {
 		return nil
 	}
-	return dueKey(unixMSOf(at)).text(subject).tag(alarm).last(name)
+	return k.due(unixMSOf(at)).text(subject).tag(alarm).last(name)
 }
 
 // move replaces one alarm by another. Either may be nil.
@@ -82,7 +86,7 @@ func (x *alarmIndex) move(before, after rowKey, setAt uint64) {
 	if string(before) == string(after) {
 		return
 	}
-	x.reindex(before, after, encodeNumber(setAt))
+	x.moveIndex(before, after, encodeNumber(setAt))
 	if before != nil && dueTime(before) == x.due.unixMS {
 		x.due.loose = true
 	}
@@ -108,28 +112,31 @@ func (x *alarmIndex) fireDue(wallUnixMS int64, most int, fire func(key rowKey, s
 	if x.due.unixMS > wallUnixMS {
 		return
 	}
-	var keys []rowKey
-	var setAt []uint64
+	var ends []int
+	var rows []byte
 	x.scan(dueKey(x.due.unixMS), dueKey(wallUnixMS).end(), func(key, value []byte) bool {
-		keys, setAt = append(keys, slices.Clone(key)), append(setAt, decodeNumber(value))
-		return len(keys) < most
+		rows = rowKey(append(rows, key...)).number(decodeNumber(value))
+		ends = append(ends, len(rows))
+		return len(ends) < most
 	})
-	for i, key := range keys {
+	start := 0
+	for _, end := range ends {
+		key := rows[start : end-numberBytes]
 		x.remove(key)
-		fire(key, setAt[i])
-		x.due = dueBound{unixMS: dueTime(key), loose: true}
+		fire(key, decodeNumber(rows[end-numberBytes:]))
+		x.due, start = dueBound{unixMS: dueTime(key), loose: true}, end
 	}
 }
 
 func (sc *timerStore) fire(key rowKey, setAt uint64) {
-	subject, rest := cutText(key[1+numberBytes:])
-	alarm, name := rest[0], string(rest[1:])
+	subject, rest, _ := strings.Cut(string(key[1+numberBytes:]), "\x00")
+	alarm, name := rest[0], rest[1:]
 	if alarm == startAlarm || alarm == expiryAlarm || alarm == undatedAlarm {
 		sc.stir(subject) // Its host may have dropped it from memory. A wake that is lost is made up for, so it needs no item.
 		return
 	}
 	h := sc.head(subject)
-	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Overdue{Overdue: name}}
+	var item *tesselv1.InboxItem
 	switch alarm {
 	case timerAlarm:
 		item = sc.firedTimer(h, name, setAt)
@@ -138,7 +145,10 @@ func (sc *timerStore) fire(key rowKey, setAt uint64) {
 	case silenceAlarm:
 		sc.noteSilence(h, name)
 		return
+	default:
+		item = &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Overdue{Overdue: name}}
 	}
 	sc.inboxes.enqueue(h, item)
 	sc.save(h)
+	sc.heads.endCommand()
 }

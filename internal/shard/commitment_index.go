@@ -75,30 +75,30 @@ func hasRows(row *commitment.Record) bool {
 	return row != nil && (!isTransient(row) || isUnsettled(row) || listedKey(row) != "")
 }
 
-func deadlineKey(row *commitment.Record) rowKey {
+func (k rowKey) deadline(row *commitment.Record) rowKey {
 	if !isUnsettled(row) || row.Commitment.Overdue {
 		return nil
 	}
 	c := row.Commitment
 	if commitment.IsUndated(c) {
-		return alarmKey(c.Promise.Deadline, c.Subject, undatedAlarm, c.Id)
+		return k.alarm(c.Promise.Deadline, c.Subject, undatedAlarm, c.Id)
 	}
-	return alarmKey(c.Promise.GetDeadline(), c.Subject, deadlineAlarm, c.Id)
+	return k.alarm(c.Promise.GetDeadline(), c.Subject, deadlineAlarm, c.Id)
 }
 
 // termKeys are the alarms of a commitment's earliest and latest starts.
-func termKeys(row *commitment.Record) (start, expiry rowKey) {
+func termKeys(row *commitment.Record, startRoom, expiryRoom rowKey) (start, expiry rowKey) {
 	if !isUnsettled(row) {
 		return nil, nil
 	}
 	c := row.Commitment
-	return alarmKey(c.Promise.GetEarliestStart(), c.Subject, startAlarm, c.Id), alarmKey(c.Promise.GetLatestStart(), c.Subject, expiryAlarm, c.Id)
+	return startRoom.alarm(c.Promise.GetEarliestStart(), c.Subject, startAlarm, c.Id), expiryRoom.alarm(c.Promise.GetLatestStart(), c.Subject, expiryAlarm, c.Id)
 }
 
 // moveTerms moves those of a commitment whose record, or nil, is replaced.
 func (x *alarmIndex) moveTerms(before, after *commitment.Record) {
-	oldStart, oldExpiry := termKeys(before)
-	start, expiry := termKeys(after)
+	oldStart, oldExpiry := termKeys(before, keyRoom(), keyRoom())
+	start, expiry := termKeys(after, keyRoom(), keyRoom())
 	x.move(oldStart, start, 0)
 	x.move(oldExpiry, expiry, 0)
 }

@@ -32,7 +32,7 @@ type commitmentStore struct {
 // expect is a hint that a commitment will be changed shortly. It returns what openCommitments.prefetch needs, a little later.
 func (s *commitmentStore) expect(step *preparedStep, change *commitment.Change) hashmap.Print {
 	if change.GetOpen() != nil && (s.falseOrigins || !s.follows(falseOriginsAreNoted)) {
-		s.out.out.Expect(s.out.lendKey(keyRoom().commitment(commitmentTable, step.Subject, change.Id)))
+		s.out.expect(keyRoom().commitment(commitmentTable, step.Subject, change.Id))
 	}
 	id := hashmap.OfString(change.Id)
 	s.open.unwritten.Expect(id)
@@ -111,7 +111,7 @@ func (s *commitmentStore) store(h *head, name heldName, before, after *commitmen
 	id := subject.HashOf(c.Id)
 	s.out.noteHashed(commitmentTable, h.hashed, id, after.Ordinal, uint64(commitment.PhaseOf(c)), uint64(c.State), c.Release.GetPosition(), after.FoldBefore)
 	if c.Promise.GetDeadline() != nil {
-		s.alarms.move(deadlineKey(before), deadlineKey(after), 0)
+		s.alarms.move(keyRoom().deadline(before), keyRoom().deadline(after), 0)
 	}
 	if commitment.Timed(c.Promise) && s.follows(startsHaveTerms) {
 		s.alarms.moveTerms(before, after)

@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
-	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -34,13 +32,13 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 		marks.AfterUpgrade = m.restored.GetAfterUpgrade()
 		return &pb.Result{Marks: marks}
 	}
-	receipt := &pb.Delivered{From: strings.Clone(q.from), ToEra: front.ToEra, ToForcings: front.ToForcings}
+	result := new(deliveryResult)
+	receipt := result.of(front)
 	taken := front.Parcels
 	if q.kind == toKey {
 		if !m.keys.canDecide(q, front) {
 			return nil
 		}
-		receipt.Destination = &pb.Delivered_Key{Key: strings.Clone(q.to)}
 		verdicts, count, contested := m.keys.decideClaims(q, front)
 		if count == 0 {
 			result := refuse(refusal.New(refusal.Unavailable, "the key's holder, commitment %s of %s, has yet to confirm that it keeps it", contested.Commitment, contested.Subject))
@@ -49,7 +47,6 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 		}
 		receipt.Verdicts, taken = verdicts, taken[:count]
 	} else {
-		receipt.Destination = &pb.Delivered_To{To: strings.Clone(q.to)}
 		count, full := m.takeMessages(q, front)
 		if count == 0 {
 			return refuse(full)
@@ -62,18 +59,39 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	}
 	last := taken[len(taken)-1]
 	receipt.Position, receipt.Index = last.Position, last.Index
-	return &pb.Result{Delivered: receipt}
+	return &result.result
+}
+
+// deliveryResult is a result with all that it points to.
+type deliveryResult struct {
+	result   pb.Result
+	receipt  pb.Delivered
+	to       pb.Delivered_To
+	forcings uint64
+}
+
+// of copies what a receipt has of its delivery.
+func (r *deliveryResult) of(front *pb.Parcels) *pb.Delivered {
+	q, receipt := queueOf(front), &r.receipt
+	r.result.Delivered, receipt.ToEra = receipt, front.ToEra
+	if receipt.From, r.to.To = cloneBoth(q.from, q.to); q.kind == toKey {
+		receipt.Destination = &pb.Delivered_Key{Key: r.to.To}
+	} else {
+		receipt.Destination = &r.to
+	}
+	if front.ToForcings != nil {
+		r.forcings, receipt.ToForcings = *front.ToForcings, &r.forcings
+	}
+	return receipt
 }
 
 func checkParcels(q queue, parcels []*pb.Parcel) (refused *tesselv1.Refusal) {
 	if len(parcels) == 0 {
 		return invalid("there are no parcels")
 	}
-	var previous place
-	for _, parcel := range parcels {
-		at := placeOf(parcel.Position, parcel.Index)
-		switch message := parcel.GetMessage(); {
-		case bytes.Compare(at, previous) <= 0:
+	for i, parcel := range parcels {
+		switch message, previous := parcel.GetMessage(), parcels[max(i-1, 0)]; {
+		case i > 0 && cmp.Or(cmp.Compare(parcel.Position, previous.Position), cmp.Compare(parcel.Index, previous.Index)) <= 0:
 			return invalid("the parcels are out of order")
 		case q.kind == toKey:
 			refused = cmp.Or(refused, checkCommitmentID(cmp.Or(parcel.GetClaim(), parcel.GetUnclaim())))
@@ -82,7 +100,6 @@ func checkParcels(q queue, parcels []*pb.Parcel) (refused *tesselv1.Refusal) {
 		default:
 			refused = cmp.Or(refused, checkCommand(message.Command, message.Data))
 		}
-		previous = at
 	}
 	return refused
 }
@@ -105,10 +122,9 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 			to.take(parcel)
 			dropped = true
 		} else if lacks {
-			item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
-				From: q.from, Position: parcel.Position, Index: parcel.Index,
-				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
-			}}}
+			item, message := m.spare.posted.Message()
+			message.From, message.Position, message.Index = q.from, parcel.Position, parcel.Index
+			message.Command, message.Data = parcel.GetMessage().Command, parcel.GetMessage().Data
 			mayRepeat := to.mayRepeat(front, parcel)
 			if echo := m.recovery.echoOfParcel(parcel).Join(m.recovery.echoOfLoss(parcel)).Join(m.recovery.echoOfDelivery(q, front, parcel)); mayRepeat || parcel.LostSinceUnixMs != 0 || !m.endsOnArrival(h, parcel, echo) {
 				item.EchoMs, item.EchoUntilUnixMs = echo.Fields()

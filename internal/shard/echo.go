@@ -118,8 +118,8 @@ func (sc *timerStore) setBy(d *draft, timer *tesselv1.Timer) *tesselv1.SetTimer 
 // firedTimer is the inbox item for a timer. It bears the echo of one that an undated step may have set,
 // since the holder's own copy may have none left.
 func (sc *timerStore) firedTimer(h *head, name string, setAt uint64) *tesselv1.InboxItem {
-	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: name, SetAt: setAt}}}
-	if setAt <= h.rare().OlderEchoAt {
+	item, fired := sc.spare.posted.Timer()
+	if fired.Name, fired.SetAt = name, setAt; setAt <= h.rare().OlderEchoAt {
 		item.EchoMs, item.EchoUntilUnixMs = EchoIn(read[tesselv1.SetTimer](sc.view, timerKey(h.subject, name))).Fields()
 	}
 	return item

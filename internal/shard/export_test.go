@@ -9,7 +9,7 @@ func StoredValue(key string, row []byte) []byte {
 }
 
 // Summed is a value as a machine would store it.
-func Summed(key, value []byte) []byte { return appendSummed(nil, key, value) }
+func Summed(key, value []byte) []byte { return appendSummed(nil, hashed(key, value), value) }
 
 // SpoilCache changes a bit of each row in one of a machine's caches.
 func (m *Machine) SpoilCache(which string) {
@@ -20,6 +20,12 @@ func (m *Machine) SpoilCache(which string) {
 		spoil(&m.lanes.cache, func(l *lane) { l.sequence ^= 1 })
 	case "timers":
 		spoil(&m.timerCache.held, func(rows *[]timerRow) { (*rows)[0].value[4] ^= 1 })
+	case "recent":
+		for _, list := range m.buffer.bySubject.From(hashmap.Print{}) {
+			for _, row := range (*list).all() {
+				row.key()[1] ^= 1
+			}
+		}
 	case "commitments":
 		for _, list := range m.commitments.open.bySubject.From(hashmap.Print{}) {
 			list.oldest.flat[len(list.oldest.flat)/2] ^= 1

@@ -33,7 +33,9 @@ func aboutFinding(commitment string, checked *tesselv1.Checked) topic {
 func aboutUnstarted(c *tesselv1.Commitment) topic { return aboutReport('u', c.Id, c.Release) }
 
 // about returns nil for the items that something else keeps from repeating.
-func about(item *tesselv1.InboxItem) topic {
+func about(item *tesselv1.InboxItem) topic { return keyRoom().topicOf(item) }
+
+func (k rowKey) topicOf(item *tesselv1.InboxItem) topic {
 	switch item := item.Item.(type) {
 	case *tesselv1.InboxItem_Request:
 		return aboutRequest(item.Request.Id)
@@ -51,7 +53,7 @@ func about(item *tesselv1.InboxItem) topic {
 		outcome := byte('?')
 		switch report := item.Report; {
 		case report.GetOutside() != nil:
-			return aboutOutside(report.Commitment, report.GetOutside())
+			return k.outside(report.Commitment, report.GetOutside())
 		case report.GetChecked() != nil:
 			return aboutFinding(report.Commitment, report.GetChecked())
 		case report.Release == nil:
@@ -69,7 +71,11 @@ func about(item *tesselv1.InboxItem) topic {
 	}
 }
 
-func waitingKey(subject string, t topic) rowKey { return append(waitingTable.of(subject), t...) }
+func waitingKey(subject string, t topic) rowKey { return keyRoom().waiting(subject, t) }
+
+func (k rowKey) waiting(subject string, t topic) rowKey {
+	return append(k.tag(byte(waitingTable)).text(subject), t...)
+}
 
 // waiting returns the inbox item on a topic, or nil.
 func (v *view) waiting(h *head, t topic) *tesselv1.InboxItem {
@@ -128,9 +134,9 @@ func (ib *inboxStore) enqueue(h *head, item *tesselv1.InboxItem) {
 	if h.InboxItems == 0 && ib.follows(sequencesLeap) {
 		h.InboxFloor = item.Sequence - 1 // It must leap too, or it would not follow the items that are taken.
 	}
-	ib.write(inboxKey(h.subject, item.Sequence), item)
+	ib.insert(inboxKey(h.subject, item.Sequence), ib.encode(item))
 	if t := about(item); t != nil {
-		ib.put(waitingKey(h.subject, t), encodeNumber(item.Sequence))
+		ib.set(waitingKey(h.subject, t), encodeNumber(item.Sequence), h.InboxItems == 0)
 	}
 	weight := weighItem(item)
 	h.InboxItems++
@@ -178,7 +184,7 @@ func (m *Machine) draftTake(d *draft) *tesselv1.Refusal {
 	if d.entry.Takes == 0 {
 		return nil
 	}
-	d.taken = read[tesselv1.InboxItem](m.view, inboxKey(d.head.subject, d.entry.Takes))
+	d.taken = borrowRow(&m.rowReader, inboxKey(d.head.subject, d.entry.Takes), &m.spare.taken)
 	if d.taken == nil {
 		return wrongState("the inbox of %s has no item %d", d.head.subject, d.entry.Takes)
 	}
@@ -189,6 +195,17 @@ func (m *Machine) draftTake(d *draft) *tesselv1.Refusal {
 		return wrongState("a step that takes request %q must record it as handled", queued.Id.Name)
 	}
 	return nil
+}
+
+// outage is the shard's clock at the last outage that no server timed, or 0.
+func (v *view) outage() uint64 {
+	if v.memo != nil {
+		return v.memo.outage
+	}
+	if row, found := v.get(outageTable.key()); found {
+		return decodeNumber(row)
+	}
+	return 0
 }
 
 // inbox returns the items after a sequence, as many as fit in a page.
@@ -202,9 +219,7 @@ func (v *view) screenedInbox(h *head, after uint64, room page, screen *schema.Sc
 	if h.InboxItems == 0 || after >= h.LastSequence {
 		return inbox
 	}
-	if outage, found := v.get(outageTable.key()); found {
-		inbox.OutageMs = decodeNumber(outage)
-	}
+	inbox.OutageMs = v.outage()
 	v.inboxRows(h, max(after, h.InboxFloor), func(_, value []byte) bool {
 		if screen != nil && screen.Newer(value) != "" {
 			return true

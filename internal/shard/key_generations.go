@@ -134,7 +134,7 @@ func (m *Machine) sealKeys(seal *pb.KeySeal) {
 		m.addSegment(file)
 	}
 	g.Sealed, g.SealedID = g.Sealed+1, g.CutID
-	m.out.Discard(generationTable.key(), generationTable.key().number(g.Open))
+	m.discard(generationTable.key(), generationTable.key().number(g.Open))
 }
 
 // keyTables gives the first key of each table whose rows are sealed, in order. The rows under no idempotency key stay.

@@ -56,7 +56,7 @@ type keyRows struct {
 }
 
 func (k keyRows) expect(key rowKey) {
-	k.rows.out.Expect(k.rows.lendKey(k.history.keys.place(keyRoom(), key)))
+	k.rows.expect(k.history.keys.place(keyRoom(), key))
 }
 
 func (k keyRows) live(key rowKey) (value []byte, found bool) {

@@ -156,7 +156,9 @@ func cutNumber(b []byte) (uint64, []byte) {
 	return binary.BigEndian.Uint64(b), b[numberBytes:]
 }
 
-func encodeNumber(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+func encodeNumber(n uint64) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 0, numberBytes), n)
+}
 
 func decodeNumber(b []byte) uint64 {
 	n, _ := cutNumber(b)

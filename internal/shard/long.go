@@ -19,7 +19,11 @@ const acceptedTopic = 'a'
 
 // aboutOutside gives each state its own topic, so that a report which contradicts another is kept. Strays share one, since they can name any release.
 func aboutOutside(id string, report *tesselv1.OutsideReport) topic {
-	t := topic{'o'}.text(id).tag(byte(report.State))
+	return keyRoom().outside(id, report)
+}
+
+func (k rowKey) outside(id string, report *tesselv1.OutsideReport) topic {
+	t := k.tag('o').text(id).tag(byte(report.State))
 	if report.Stray {
 		return t.number(0)
 	}
@@ -108,12 +112,14 @@ func (s *commitmentStore) traceDoubt(row *commitment.Record, change *commitment.
 	}
 }
 
-func silenceKey(row *commitment.Record) rowKey {
+func silenceKey(row *commitment.Record) rowKey { return keyRoom().silence(row) }
+
+func (k rowKey) silence(row *commitment.Record) rowKey {
 	c := row.GetCommitment()
 	if !commitment.Accepted.Has(c) {
 		return nil
 	}
-	return dueKey(max(commitment.ReportBy(c), row.HeardUnixMs+int64(c.ReportWithinMs))).text(c.Subject).tag(silenceAlarm).last(c.Id)
+	return k.due(max(commitment.ReportBy(c), row.HeardUnixMs+int64(c.ReportWithinMs))).text(c.Subject).tag(silenceAlarm).last(c.Id)
 }
 
 // moveSilence moves the alarm of a commitment whose record, or nil, is replaced. A new acceptance needs a new notice, even for the same time.

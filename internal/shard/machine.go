@@ -155,8 +155,9 @@ func Open(tables Reader) (*Machine, error) {
 // assemble gives a view its caches, and each part what it needs of the others.
 func (m *Machine) assemble(v *view) {
 	v.heads, v.lanes, v.commitments.open = newHeads(&m.rowWriter), newLanes(&m.rowWriter), new(openCommitments)
-	v.timerCache = new(timerCache)
-	m.view, m.trail.Tables, m.deferrers = v, v.timerCache, []deferrer{v.heads, v.lanes}
+	v.timerCache, v.buffered = new(timerCache), new(recentRows)
+	m.rowWriter = rowWriter{buffer: v.buffered, timerCopies: v.timerCache, rules: &m.rules}
+	m.view, m.deferrers = v, []deferrer{v.heads, v.lanes, recentWriter{&m.rowWriter}}
 	rows := rowStore{&v.rowReader, &m.rowWriter}
 	m.alarms = alarmIndex{rows, dueBound{unixMS: earliest, loose: true}}
 	m.retries = retryIndex{rowStore: rows, clock: &v.clock}
@@ -189,10 +190,12 @@ func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (App
 
 // ApplyDeferring is Apply, but the tables may lack some changes until WriteBack.
 func (m *Machine) ApplyDeferring(tables Tables, batches []*pb.Batch, cacheBytes int) (Applied, error) {
-	m.tables, m.timerCache.Tables, m.out, m.spare = tables, m.summed(tables), &m.trail, sparePool.Get().(*spares)
+	m.tables, m.target, m.spare = tables, tables, sparePool.Get().(*spares)
+	m.buffered.beginApply()
 	defer func() {
 		sparePool.Put(m.spare)
-		m.tables, m.sums.Tables, m.out, m.applied, m.spare = nil, nil, nil, Applied{}, nil
+		m.buffered.endApply()
+		m.tables, m.target, m.applied, m.spare = nil, nil, Applied{}, nil
 		// They point into the last batch, and queries from memory would read them.
 		m.history.excerpts, m.history.findings = nil, nil
 	}()
@@ -254,8 +257,10 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 	m.adoptRules(batch.GetFormat())
 	m.noteTenure(batch)
 	m.advanceClock(batch.GetClockMs())
+	m.buffered.waits, m.buffered.now = m.defers(), m.clock
 	if outage := batch.GetOutageMs(); outage > 0 {
 		m.put(outageTable.key(), encodeNumber(outage))
+		m.memo.outage = outage
 	}
 	m.wallUnixMS, m.term, m.forcings = batch.GetWallUnixMs(), batch.GetTerm(), batch.GetForcings()
 	m.unproven = batch.GetUnproven() && (m.follows(unprovenStepsAreCut) || CoversFormatFour(batch.GetAbandonedIn()))
@@ -304,6 +309,7 @@ func (m *Machine) trim(cacheBytes int) {
 	laneBytes := laneRoom(cacheBytes)
 	m.lanes.trim(laneBytes)
 	m.timerCache.trim(cacheBytes / 4)
+	recentWriter{&m.rowWriter}.trim(cacheBytes / 8)
 	m.heads.cached.trim(cacheBytes - laneBytes - m.commitments.open.bytes - m.timerCache.bytes)
 }
 

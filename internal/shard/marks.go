@@ -19,8 +19,12 @@ import (
 // forced recovery gave up, so it has a mark for each era and count of leaps.
 
 // markOf is a parcel's mark as a row.
-func markOf(parcel *pb.Parcel) rowKey {
-	mark := placeOf(parcel.Position, parcel.Index)
+func markOf(parcel *pb.Parcel) rowKey { return make(rowKey, 0, mostMarkBytes).mark(parcel) }
+
+const mostMarkBytes = placeBytes + 2*numberBytes
+
+func (k rowKey) mark(parcel *pb.Parcel) rowKey {
+	mark := k.number(parcel.Position).number(uint64(parcel.Index))
 	if parcel.Era > 0 || parcel.Leaps > 0 {
 		mark = mark.number(parcel.Era)
 	}
@@ -66,14 +70,16 @@ type receiver struct {
 	q queue
 	// It has either the one mark, or those for another site.
 	mark  rowKey
+	room  [mostMarkBytes]byte
 	marks *pb.Marks
 	// lost has the marks from steps that forced recoveries gave up.
 	lost []*pb.Parcel
 }
 
-// receiverOf takes the cuts in the sender's journal.
+// receiverOf takes the cuts in the sender's journal. The receiver is good until the next.
 func (m *Machine) receiverOf(q queue, cuts []*pb.Parcel) *receiver {
-	r := &receiver{q: q}
+	r := &m.spare.receiver
+	*r = receiver{q: q}
 	abroad := q.abroad() && m.follows(marksGoByEra)
 	if abroad {
 		r.marks = read[pb.Marks](m.view, marksTable.of(q.to).last(q.from))
@@ -126,7 +132,7 @@ func (r *receiver) lacks(parcel *pb.Parcel) bool {
 
 func (r *receiver) take(parcel *pb.Parcel) {
 	if r.marks == nil {
-		r.mark = markOf(parcel)
+		r.mark = rowKey(r.room[:0]).mark(parcel)
 		return
 	}
 	mark := bare(parcel)

@@ -23,6 +23,7 @@ type Memo struct {
 	// trials counts the rows of trialTable, by a hash of their subjects. Copies share it, so they may miss a trial that has ended since.
 	trials   *[4096]atomic.Int32
 	restored *pb.Restoration
+	outage   uint64
 	// These are never changed, only replaced.
 	abandoned *pb.AbandonedRow
 	loss      *pb.LossRow
@@ -35,7 +36,7 @@ func (m *Machine) Memo() Memo { return *m.memo }
 func (k Memo) Query(tables Reader, q *pb.Query) (*pb.Answer, error) { return query(tables, &k, q) }
 
 func (rs *runStore) loadMemo() {
-	kept := &Memo{trials: new([4096]atomic.Int32), restored: rs.restoration(), abandoned: rs.abandonment(), loss: rs.readLoss()}
+	kept := &Memo{trials: new([4096]atomic.Int32), restored: rs.restoration(), outage: rs.outage(), abandoned: rs.abandonment(), loss: rs.readLoss()}
 	rs.scanUnder(trialTable.key(), func(rest, _ []byte) bool {
 		subject, _ := cutText(rest)
 		kept.trialsOf(subject).Add(1)
@@ -92,8 +93,8 @@ func (m *Machine) CachedQuery(q *pb.Query) (answer *pb.Answer) {
 
 // Warm brings into memory what CachedQuery needs to load a subject. It takes what ApplyDeferring does, and may evict other rows.
 func (m *Machine) Warm(tables Tables, subject string, cacheBytes int) error {
-	m.tables, m.out = tables, m.summed(tables)
-	defer func() { m.tables, m.out, m.sums.Tables = nil, nil, nil }()
+	m.tables, m.target = tables, tables
+	defer func() { m.tables, m.target = nil, nil }()
 	return guard(func() {
 		defer m.heads.endCommand()
 		m.cacheTimers(m.head(subject))

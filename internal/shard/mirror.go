@@ -28,7 +28,8 @@ func NewMirror(subject string, image *pb.Image, format uint32) *Mirror {
 	tables := new(mirrorTables)
 	m, err := Open(tables)
 	must(err)
-	m.tables, m.out, m.sums.Tables, m.spare = tables, tables, tables, new(spares)
+	m.tables, m.target, m.spare = tables, tables, new(spares)
+	m.buffer, m.timerCopies = nil, nil
 	m.format, m.mirrors = format, true
 	h := m.head(subject)
 	h.Epoch, h.rare().PinnedTo = max(image.Authority.GetEpoch(), image.EpochFloor), image.Authority.GetPinnedTo()

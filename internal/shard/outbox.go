@@ -59,15 +59,21 @@ func (q queue) check() *tesselv1.Refusal {
 
 func (q queue) abroad() bool { return q.kind == toSubject && SiteOf(q.to) != SiteOf(q.from) }
 
-func (q queue) key(t table) rowKey { return t.of(q.from).tag(q.kind).text(q.to) }
+func (q queue) key(t table) rowKey { return keyRoom().queue(t, q) }
 
-func (q queue) parcelKey(at place) rowKey { return append(q.key(parcelTable), at...) }
+func (k rowKey) queue(t table, q queue) rowKey {
+	return k.tag(byte(t)).text(q.from).tag(q.kind).text(q.to)
+}
+
+func (q queue) parcelKey(at place) rowKey { return keyRoom().parcel(q, at) }
+
+func (k rowKey) parcel(q queue, at place) rowKey { return append(k.queue(parcelTable, q), at...) }
 
 // place is where a parcel stands in its sender's journal. Places sort as bytes.
 type place = rowKey
 
 func placeOf(position uint64, index uint32) place {
-	return place{}.number(position).number(uint64(index))
+	return make(place, 0, 2*placeBytes).number(position).number(uint64(index))
 }
 
 // span is a queue's row: the place of its first parcel, and then that of its last. The last may be left out, and before format 3 always was.
@@ -96,9 +102,16 @@ type outboxStore struct {
 	claims      unwrittenClaims
 }
 
+type sentParts struct {
+	parcel  pb.Parcel
+	content pb.Parcel_Message
+}
+
 func (ob *outboxStore) draftMessages(d *draft) {
 	for i, message := range d.entry.Messages {
-		d.send(toSubject, message.To, i, &pb.Parcel{Content: &pb.Parcel_Message{Message: message}, EchoMs: d.entry.EchoMs, EchoUntilUnixMs: ob.echoDate(d)})
+		p := ob.spare.sent.take()
+		p.content.Message, p.parcel.Content, p.parcel.EchoMs, p.parcel.EchoUntilUnixMs = message, &p.content, d.entry.EchoMs, ob.echoDate(d)
+		d.send(toSubject, message.To, i, &p.parcel)
 	}
 }
 
@@ -167,7 +180,7 @@ func (w *rowWriter) writeParcel(q queue, ends span, parcel *pb.Parcel, withEnd b
 	}
 	if ends == nil {
 		w.insert(q.parcelKey(at), w.encode(parcel))
-		w.insert(q.key(queueTable), slices.Concat(at, last))
+		w.insert(q.key(queueTable), append(at, last...))
 	} else {
 		w.write(q.parcelKey(at), parcel)
 		w.put(q.key(queueTable), slices.Concat(ends.first(), last))
@@ -254,10 +267,14 @@ func (ob *outboxStore) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	}
 	h := ob.head(q.from)
 	ends := ob.ends(h, q)
-	if _, found := ob.get(q.parcelKey(last)); !found || isStale(d, site) {
+	parcel := borrowRow(&ob.rowReader, q.parcelKey(last), &ob.spare.parcel)
+	if parcel == nil || isStale(d, site) {
 		return nil
 	}
-	taken, next := ob.upTo(q, ends, last)
+	taken, next := append(ob.spare.lone[:0], parcel), place(nil)
+	if !bytes.Equal(ends.first(), ends.last()) {
+		taken, next = ob.upTo(q, ends, last)
+	}
 	verdicts, refused := verdictsOn(taken, d.Verdicts)
 	if refused != nil {
 		return refused
@@ -298,7 +315,6 @@ func verdictsOn(parcels []*pb.Parcel, given []*tesselv1.KeyVerdict) (verdicts []
 }
 
 func (ob *outboxStore) dropParcels(h *head, q queue, ends span, parcels []*pb.Parcel, next place) {
-	rest := slices.Concat(next, ends.last())
 	for _, parcel := range parcels {
 		ob.remove(q.parcelKey(placeOf(parcel.Position, parcel.Index)))
 		ob.count(h, q, parcel, -1)
@@ -306,6 +322,6 @@ func (ob *outboxStore) dropParcels(h *head, q queue, ends span, parcels []*pb.Pa
 	if next == nil {
 		ob.remove(q.key(queueTable))
 	} else {
-		ob.put(q.key(queueTable), rest)
+		ob.put(q.key(queueTable), slices.Concat(next, ends.last()))
 	}
 }

@@ -30,9 +30,12 @@ func (d *draft) passesOverRuling() bool {
 
 // checkOvertaken demands that a step records exactly the rulings that leave the inbox with it. The step has passed every other check.
 func (m *Machine) checkOvertaken(d *draft) *pb.Result {
+	if d.taken.GetOvertakenRuling() == nil && d.entry.Retires == nil && len(d.entry.OvertakenRulings) == 0 {
+		return nil
+	}
 	var due []*tesselv1.OvertakenRuling
 	if taken := d.taken.GetOvertakenRuling(); taken != nil {
-		due = append(due, taken)
+		due = append(due, taken.CloneVT()) // A result may have it.
 	}
 	if h := d.head; d.entry.Retires != nil && h.InboxItems > h.MailItems && m.follows(overtakenRulingsAreRecorded) {
 		m.inboxRows(h, h.InboxFloor, func(_, value []byte) bool {

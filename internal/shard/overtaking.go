@@ -12,24 +12,28 @@ import (
 // A tractor's step is never refused for that, and neither is one that takes an item, since those keep the inbox's order.
 
 // lastReportKey has the sequence of the last report that waits for a commitment, and was no stray when it came.
-func lastReportKey(h *head, id string) rowKey { return waitingKey(h.subject, topic{'O'}.last(id)) }
+func lastReportKey(h *head, id string) rowKey { return keyRoom().lastReport(h, id) }
+
+func (k rowKey) lastReport(h *head, id string) rowKey {
+	return k.waiting(h.subject, topic{'O'}).last(id)
+}
 
 // lastReportKeyOf returns nil for any other item.
-func (ib *inboxStore) lastReportKeyOf(h *head, item *tesselv1.InboxItem) rowKey {
+func (ib *inboxStore) lastReportKeyOf(room rowKey, h *head, item *tesselv1.InboxItem) rowKey {
 	if outside := item.GetReport().GetOutside(); outside == nil || outside.Stray || !ib.follows(reportsAreNotOvertaken) {
 		return nil
 	}
-	return lastReportKey(h, item.GetReport().Commitment)
+	return room.lastReport(h, item.GetReport().Commitment)
 }
 
 func (ib *inboxStore) indexReport(h *head, item *tesselv1.InboxItem) {
-	if key := ib.lastReportKeyOf(h, item); key != nil {
-		ib.put(key, encodeNumber(item.Sequence))
+	if key := ib.lastReportKeyOf(keyRoom(), h, item); key != nil {
+		ib.set(key, encodeNumber(item.Sequence), h.InboxItems == 1)
 	}
 }
 
 func (ib *inboxStore) unindexReport(h *head, item *tesselv1.InboxItem) {
-	if key := ib.lastReportKeyOf(h, item); key != nil {
+	if key := ib.lastReportKeyOf(keyRoom(), h, item); key != nil {
 		if last, found := ib.get(key); found && decodeNumber(last) == item.Sequence {
 			ib.remove(key)
 		}

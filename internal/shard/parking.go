@@ -241,6 +241,9 @@ func (v *view) parkedRequest(h *head, id *tesselv1.RequestID) *tesselv1.Parked {
 
 // unparkTimer forgets the failure of a timer that is cancelled or replaced.
 func (pk *parkingStore) unparkTimer(h *head, name string) {
+	if h.ParkedItems == 0 {
+		return
+	}
 	sender := timerSender(name)
 	if row := pk.firstParked(h, sender); row != nil {
 		pk.removeParked(h, sender, row)

@@ -20,7 +20,7 @@ func (m *Machine) advanceClock(clock uint64) {
 	if now := generation(clock); now > generation(m.clock) {
 		m.lanes.writeBack(Everything) // A lane has a row in each generation, and the cache holds one.
 		if now > 1 {
-			m.out.Discard(requestTable.key(), requestTable.key().number(now-1))
+			m.discard(requestTable.key(), requestTable.key().number(now-1))
 		}
 	}
 	m.clock = max(m.clock, clock)

@@ -68,8 +68,8 @@ func (x *retryIndex) keepOffered(r retry) { x.put(r.key(), rowKey{}.number(offer
 // set replaces any earlier time. run is the one that failed.
 func (x *retryIndex) set(r retry, at, run uint64) {
 	x.clear(r)
-	x.put(r.key(), rowKey{}.number(at).number(run))
-	x.put(r.dueKey(at), nil)
+	x.insert(r.key(), keyRoom().number(at).number(run))
+	x.insert(r.dueKey(at), nil)
 	x.next = min(x.next, at)
 }
 

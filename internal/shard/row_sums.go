@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // A row is stored behind a checksum of its key and value, which goes with it through every cache, merge and copy.
@@ -18,13 +16,13 @@ const (
 	summedPrefixBytes   = 1 + 4
 )
 
-// RowSum is a row's checksum. No text has its first byte, so none can imitate it.
-func RowSum(key, value []byte) uint32 {
-	return uint32(mix(xxhash.Sum64(key), xxhash.Sum64(value))) | 0xf8<<24
-}
+// sum is a row's checksum. No text has its first byte, so none can imitate it.
+func (h rowHashes) sum() uint32 { return uint32(mix(h.key, h.value)) | 0xf8<<24 }
 
-func appendSummed(row, key, value []byte) []byte {
-	row = binary.BigEndian.AppendUint32(append(row, plainSum), RowSum(key, value))
+func rowSum(key, value []byte) uint32 { return hashed(key, value).sum() }
+
+func appendSummed(row []byte, hashes rowHashes, value []byte) []byte {
+	row = binary.BigEndian.AppendUint32(append(row, plainSum), hashes.sum())
 	if len(value)%2 == 1 {
 		row[len(row)-summedPrefixBytes] = paddedSum
 		row = append(row, 0)
@@ -37,7 +35,7 @@ func valueOf(key, row []byte) (value []byte, sound bool) {
 	switch {
 	case len(row) == 8 && table(key[0]) == rulesTable:
 		sum := binary.BigEndian.Uint32(row)
-		return append(make([]byte, 4, 8), row[4:]...), sum == 0 || sum == RowSum(key, row[4:])
+		return append(make([]byte, 4, 8), row[4:]...), sum == 0 || sum == rowSum(key, row[4:])
 	case len(row)%2 == 0:
 		return row, true
 	case row[0] >= paddedSum:
@@ -53,7 +51,7 @@ func summedFrom(start int, key, row []byte) (value []byte, matches bool) {
 	if len(row) < start || start > summedPrefixBytes && row[summedPrefixBytes] != 0 {
 		return nil, false
 	}
-	return row[start:], binary.BigEndian.Uint32(row[1:]) == RowSum(key, row[start:])
+	return row[start:], binary.BigEndian.Uint32(row[1:]) == rowSum(key, row[start:])
 }
 
 func checkedValue(key, row []byte) []byte {
@@ -70,37 +68,26 @@ var cachedSeed = maphash.MakeSeed()
 func cachedSum(memory []byte) uint32 { return uint32(maphash.Bytes(cachedSeed, memory)) }
 
 // checkCached is for a machine's own copy of a row.
-func checkCached(memory []byte, sum uint32) {
-	if cachedSum(memory) != sum {
+func checkCached(memory []byte, sum uint32) { checkUnchanged(cachedSum(memory) == sum) }
+
+func checkUnchanged(unchanged bool) {
+	if !unchanged {
 		damaged("a cached row has changed since it was set")
 	}
 }
 
-// summing passes a machine's writes on, with sums once its shard has them.
-type summing struct {
-	Tables
-	rules *uint32
-	row   []byte
-}
-
-// summed gives the machine's way to some tables.
-func (m *Machine) summed(tables Tables) Tables {
-	m.sums.Tables, m.sums.rules = tables, &m.rules
-	return &m.sums
-}
-
-func (s *summing) Put(key, value []byte)    { s.Tables.Put(key, s.stored(key, value)) }
-func (s *summing) Insert(key, value []byte) { s.Tables.Insert(key, s.stored(key, value)) }
-
-func (s *summing) stored(key, value []byte) []byte {
+// stored returns a value as the tables have it, with a sum once the shard has those. That is good until the next.
+func (w *rowWriter) stored(hashes rowHashes, key, value []byte) (row []byte) {
 	switch {
-	case !rowsHaveSums.isIn(*s.rules), table(key[0]) == snapshotTable: // A snapshot has its own, and a damaged one is passed over.
-		return value
+	case !rowsHaveSums.isIn(*w.rules), table(key[0]) == snapshotTable: // A snapshot has its own, and a damaged one is passed over.
+		row = append(w.value[:0], value...)
 	case table(key[0]) == rulesTable: // An earlier release reads the number's low half, to say why it cannot go on.
-		return append(binary.BigEndian.AppendUint32(nil, RowSum(key, value[4:])), value[4:]...)
-	case len(value) > scratchBytes:
-		return appendSummed(nil, key, value)
+		row = append(binary.BigEndian.AppendUint32(w.value[:0], rowSum(key, value[4:])), value[4:]...)
+	default:
+		row = appendSummed(w.value[:0], hashes, value)
 	}
-	s.row = appendSummed(s.row[:0], key, value)
-	return s.row
+	if len(row) <= 2*scratchBytes {
+		w.value = row
+	}
+	return row
 }

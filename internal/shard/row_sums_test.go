@@ -43,18 +43,22 @@ func TestAChangedBitShowsInAnyRow(t *testing.T) {
 func TestARowThatChangedInAMachinesCacheGivesNoWrongAnswer(t *testing.T) {
 	id := &tesselv1.RequestID{Name: "lane", Sequence: 2}
 	outcome := &pb.Query{Query: &pb.Query_Outcome{Outcome: &tesselv1.GetOutcomeRequest{Subject: job, RequestId: id.Name, Sequence: 1}}}
-	for _, cache := range []string{"heads", "lanes", "timers", "commitments"} {
+	for _, cache := range []string{"heads", "lanes", "timers", "commitments", "recent"} {
 		for _, written := range []bool{false, true} {
 			r, d := newRig(t), newDeferrer(t, 1<<20)
 			r.ok(r.begin(job, runA, plain("c")))
 			r.ok(r.step(job, &entry{Request: &tesselv1.Handled{Id: id}, Timers: []*tesselv1.Timer{{Name: "timer", Due: &timestamppb.Timestamp{Seconds: 1 << 32}}}}))
-			if d.follow(r); written {
+			if d.follow(r); written && cache != "recent" {
 				d.checkpoint(d)
 			}
 			position, hash, _ := d.tables.Head(job)
 			q := &pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: job, After: position, AfterHash: hash[:]}}}
-			if cache == "lanes" {
+			switch cache {
+			case "lanes":
 				q = outcome
+			case "recent":
+				r.ok(st.Wish(job, "c"))
+				d.follow(r)
 			}
 			require.NotNil(t, d.machine.QuickQuery(d.tables.Get, q), cache)
 			d.machine.SpoilCache(cache)

@@ -1,9 +1,18 @@
 package shard
 
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
 // rowReader reads the tables, and stops the rule that called it if they fail.
 type rowReader struct {
 	tables Reader
-	key    []byte
+	// buffered is nil but for a machine.
+	buffered *recentRows
+	key      []byte
 }
 
 // lend returns a copy of a key that is good until the next. Whatever is passed
@@ -14,13 +23,52 @@ func (r *rowReader) lend(key rowKey) []byte {
 }
 
 func (r *rowReader) get(key rowKey) ([]byte, bool) {
+	if r.buffered.mayHave(key[0]) {
+		if value, found := r.buffered.get(key); found {
+			return value, true
+		}
+	}
 	row, found, err := r.tables.Get(r.lend(key))
 	must(err)
 	return checkedValue(r.key, row), found
 }
 
 func (r *rowReader) scan(from, to rowKey, visit func(key, value []byte) bool) {
+	if r.buffered.mayHaveBetween(from, to) {
+		if recent := r.buffered.between(from, to); len(recent) > 0 {
+			r.scanWith(recent, from, to, visit)
+			return
+		}
+	}
 	must(r.tables.Scan(from, to, func(key, row []byte) bool { return visit(key, checkedValue(key, row)) }))
+}
+
+// scanWith is scan, with some recent rows over the tables'.
+func (r *rowReader) scanWith(recent []recentRow, from, to rowKey, visit func(key, value []byte) bool) {
+	byKey := func(a, b recentRow) int { return bytes.Compare(a.key(), b.key()) }
+	// Most scans want only the first, so the rest are sorted when it has been visited.
+	next, sorted, more := slices.MinFunc(recent, byKey), false, true
+	visitNext := func() {
+		if more = visit(next.checked().key(), next.value()); more && !sorted {
+			slices.SortFunc(recent, byKey)
+			sorted = true
+		}
+		if recent, next = recent[1:], nil; len(recent) > 0 {
+			next = recent[0]
+		}
+	}
+	must(r.tables.Scan(from, to, func(key, row []byte) bool {
+		hidden := false
+		for more && next != nil && bytes.Compare(next.key(), key) <= 0 {
+			hidden = bytes.Equal(next.key(), key)
+			visitNext()
+		}
+		more = more && (hidden || visit(key, checkedValue(key, row)))
+		return more
+	}))
+	for more && next != nil {
+		visitNext()
+	}
 }
 
 // scanUnder visits the rows that start with prefix, giving the rest of each key.
@@ -37,13 +85,36 @@ func readRow[T any, P decodable[T]](r *rowReader, key rowKey) P {
 	return decode[T, P](value)
 }
 
-// rowWriter writes the tables, from memory that it uses again and again.
+// decoder is memory that one row after another is decoded into.
+type decoder[T any] interface {
+	Decode([]byte) (*T, error)
+}
+
+// borrowRow is readRow for a machine, without a copy. Nothing in the row may be kept once the decoder is used again, or Apply returns.
+func borrowRow[T any](r *rowReader, key rowKey, into decoder[T]) *T {
+	value, found := r.get(key)
+	if !found {
+		return nil
+	}
+	row, err := into.Decode(value)
+	if err != nil {
+		damaged("%T: %v", row, err)
+	}
+	return row
+}
+
+// rowWriter makes every write of a machine, from memory that it uses again and again.
+// A write counts in the trail, and then either waits among the recent rows or goes to the tables behind its checksum.
 type rowWriter struct {
-	out                      Tables
+	// target is nil between a machine's calls.
+	target Tables
+	trail  trail
+	// These are nil in a mirror.
+	buffer      *recentRows
+	timerCopies *timerCache
+	// rules is the machine's.
+	rules                    *uint32
 	lentKey, value, encoding []byte
-	// trail is what out is while a batch is applied.
-	trail trail
-	sums  summing
 }
 
 // rowStore is how each part of a machine reaches its own rows.
@@ -52,24 +123,65 @@ type rowStore struct {
 	*rowWriter
 }
 
-func (w *rowWriter) put(key rowKey, value []byte) { w.out.Put(w.lendKey(key), w.lendValue(value)) }
-func (w *rowWriter) remove(key rowKey)            { w.out.Delete(w.lendKey(key)) }
+func (w *rowWriter) put(key rowKey, value []byte) { w.set(key, value, false) }
 
 // insert is put for a key that has no row.
-func (w *rowWriter) insert(key rowKey, value []byte) {
-	w.out.Insert(w.lendKey(key), w.lendValue(value))
+func (w *rowWriter) insert(key rowKey, value []byte) { w.set(key, value, true) }
+
+// rowHashes are those of a key and a value. The trail and the row's checksum both go by them.
+type rowHashes struct{ key, value uint64 }
+
+func hashed(key, value []byte) rowHashes { return rowHashes{xxhash.Sum64(key), xxhash.Sum64(value)} }
+
+// set takes absent to say that the key has no row.
+func (w *rowWriter) set(key rowKey, value []byte, absent bool) {
+	hashes := hashed(key, value)
+	w.trail.add(key, hashes)
+	if w.buffer != nil && subjectAt[key[0]] != 0 {
+		if table(key[0]) == timerTable {
+			w.timerCopies.follow(key, value)
+		}
+		if found, inserted := w.buffer.take(key, hashes.key); found {
+			absent = inserted
+		}
+		if w.buffer.add(hashes, key, value, absent) {
+			return
+		}
+	}
+	w.store(hashes, key, value, absent)
 }
+
+func (w *rowWriter) store(hashes rowHashes, key rowKey, value []byte, absent bool) {
+	if absent {
+		w.target.Insert(w.lendKey(key), w.stored(hashes, key, value))
+	} else {
+		w.target.Put(w.lendKey(key), w.stored(hashes, key, value))
+	}
+}
+
+var hashOfNothing = xxhash.Sum64(nil)
+
+func (w *rowWriter) remove(key rowKey) {
+	hash := xxhash.Sum64(key)
+	w.trail.add(key, rowHashes{hash + 1, hashOfNothing})
+	if table(key[0]) == timerTable && w.timerCopies != nil {
+		w.timerCopies.follow(key, nil)
+	}
+	if _, inserted := w.buffer.take(key, hash); !inserted {
+		w.target.Delete(w.lendKey(key))
+	}
+}
+
+// discard is as RowWriter.Discard, for a table that has no recent rows.
+func (w *rowWriter) discard(from, to rowKey) { w.target.Discard(from, to) }
+
+// expect is a hint that a key will be looked up shortly.
+func (w *rowWriter) expect(key rowKey) { w.target.Expect(w.lendKey(key)) }
 
 // lendKey is as rowReader.lend.
 func (w *rowWriter) lendKey(key rowKey) []byte {
 	w.lentKey = append(w.lentKey[:0], key...)
 	return w.lentKey
-}
-
-// lendValue is lendKey for a short value.
-func (w *rowWriter) lendValue(value []byte) []byte {
-	w.value = append(w.value[:0], value...)
-	return w.value
 }
 
 type encodable interface {
@@ -80,7 +192,7 @@ type encodable interface {
 // scratchBytes is the size up to which a row is encoded without allocating.
 const scratchBytes = 4 << 10
 
-func (w *rowWriter) write(key rowKey, row encodable) { w.out.Put(w.lendKey(key), w.encode(row)) }
+func (w *rowWriter) write(key rowKey, row encodable) { w.put(key, w.encode(row)) }
 
 // encode returns bytes that are good until it is next called.
 func (w *rowWriter) encode(row encodable) []byte {

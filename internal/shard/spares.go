@@ -20,7 +20,15 @@ type spares struct {
 	parcels [4]outgoing
 
 	request pb.RequestRow
-	block   openBlock
+	// taken is the item that a step takes, and posted one that is on its way to an inbox.
+	taken, posted inplace.Item
+	sent          stock[sentParts]
+	timers        stock[inplace.SetTimer]
+	parcel        inplace.Parcel
+	lone          [1]*pb.Parcel
+	unkept        inplace.Unkept
+	receiver      receiver
+	block         openBlock
 }
 
 // sparePool lets all shards use the few that are in the processor's cache.
@@ -29,6 +37,7 @@ var sparePool = sync.Pool{New: func() any { return new(spares) }}
 // newDraft returns a draft that is good until the next, as are the rows in it.
 func (s *spares) newDraft() *draft {
 	s.room.before.used, s.room.after.used, s.room.made.used, s.claims.used = 0, 0, 0, 0
+	s.sent.used, s.timers.used = 0, 0
 	s.draft = draft{}
 	s.draft.room, s.draft.claims, s.draft.parcels = &s.room, &s.claims, s.parcels[:0]
 	return &s.draft

@@ -14,10 +14,9 @@ const (
 	mostCachedTimerBytes = 1 << 10
 )
 
-// timerCache passes a machine's writes on, and keeps copies of timers' rows, so that a successor's load needs no scan.
+// timerCache keeps copies of timers' rows, so that a successor's load needs no scan.
 // It sees every write, so what it has is current. It may lack some of a subject's timers, which their count shows.
 type timerCache struct {
-	Tables
 	// held has each subject's by name.
 	held  cache[[]timerRow]
 	bytes int
@@ -27,20 +26,6 @@ type timerRow struct {
 	name  string
 	value []byte
 	sum   uint32
-}
-
-func (c *timerCache) Put(key, value []byte) {
-	if table(key[0]) == timerTable {
-		c.follow(key, value)
-	}
-	c.Tables.Put(key, value)
-}
-
-func (c *timerCache) Delete(key []byte) {
-	if table(key[0]) == timerTable {
-		c.follow(key, nil)
-	}
-	c.Tables.Delete(key)
 }
 
 // follow takes nil for a row that is gone.

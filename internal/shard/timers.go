@@ -23,7 +23,7 @@ type timerStore struct {
 
 func (sc *timerStore) editTimer(d *draft, name string) *edit[tesselv1.SetTimer] {
 	return d.timers.touch(name, func() *tesselv1.SetTimer {
-		return read[tesselv1.SetTimer](sc.view, timerKey(d.head.subject, name))
+		return borrowRow(&sc.rowReader, timerKey(d.head.subject, name), sc.spare.timers.reuse())
 	})
 }
 
@@ -71,7 +71,7 @@ func (sc *timerStore) commitTimers(d *draft) {
 		if e.after == nil {
 			sc.remove(timerKey(h.subject, e.name))
 		} else {
-			sc.write(timerKey(h.subject, e.name), e.after)
+			sc.set(timerKey(h.subject, e.name), sc.encode(e.after), e.before == nil)
 		}
 	}
 	if sc.undated(d.entry) && len(d.entry.Timers) > 0 {
@@ -84,13 +84,13 @@ func (sc *timerStore) commitTimers(d *draft) {
 
 // fileTimer moves what fires a timer. Either may be nil.
 func (sc *timerStore) fileTimer(subject string, before, after *tesselv1.SetTimer) {
-	alarm := func(timer *tesselv1.Timer) rowKey {
+	alarm := func(room rowKey, timer *tesselv1.Timer) rowKey {
 		if timer.GetWhen() != nil {
 			return nil
 		}
-		return alarmKey(timer.GetDue(), subject, timerAlarm, timer.GetName())
+		return room.alarm(timer.GetDue(), subject, timerAlarm, timer.GetName())
 	}
-	sc.alarms.move(alarm(before.GetTimer()), alarm(after.GetTimer()), after.GetSetAt())
+	sc.alarms.move(alarm(keyRoom(), before.GetTimer()), alarm(keyRoom(), after.GetTimer()), after.GetSetAt())
 	sc.fileEcho(subject, before, after)
 	sc.reindex(presenceKey(subject, before.GetTimer()), presenceKey(subject, after.GetTimer()), encodeNumber(after.GetSetAt()))
 }

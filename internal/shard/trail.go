@@ -12,7 +12,7 @@ import (
 // LeavesTrail reports whether a shard that follows these rules keeps a trail.
 func LeavesTrail(rules uint32) bool { return writesLeaveATrail.isIn(rules) }
 
-// trail passes a machine's writes on, and keeps a sum of all that there have been. So one number shows whether
+// trail is a sum of all the writes that a machine has made. So one number shows whether
 // a replica has ever applied its log otherwise than the rest, wherever in the shard that was.
 //
 // The sum does not depend on their order. But which rows a batch writes is part of its
@@ -22,7 +22,6 @@ func LeavesTrail(rules uint32) bool { return writesLeaveATrail.isIn(rules) }
 // Replicas differ in when they write a deferred row. So from format 5 those writes do not count, and whoever changes such a row notes that instead.
 // Verdicts do not count, since replicas may differ in whether they can tell that an old step is a repeat.
 type trail struct {
-	Tables
 	// counts is false during a batch of an earlier format, which earlier releases may have applied too.
 	counts bool
 	// notes says that the batch follows rowsAreWrittenBack.
@@ -58,9 +57,9 @@ func (w *rowWriter) noteHashed(in table, of, name subject.Hash, numbers ...uint6
 	w.trail.sum += mix(uint64(of)+uint64(in), change)
 }
 
-func (t *trail) add(change uint64, key, value []byte) {
+func (t *trail) add(key []byte, hashes rowHashes) {
 	if t.counts && (!t.notes || !deferred(key)) {
-		t.sum += mix(xxhash.Sum64(key)+change, xxhash.Sum64(value))
+		t.sum += mix(hashes.key, hashes.value)
 	}
 }
 
@@ -69,27 +68,12 @@ func mix(a, b uint64) uint64 {
 	return high ^ low
 }
 
-func (t *trail) Put(key, value []byte) {
-	t.add(0, key, value)
-	t.Tables.Put(key, value)
-}
-
-func (t *trail) Insert(key, value []byte) {
-	t.add(0, key, value)
-	t.Tables.Insert(key, value)
-}
-
-func (t *trail) Delete(key []byte) {
-	t.add(1, key, nil)
-	t.Tables.Delete(key)
-}
-
 // appendLink counts only the entry's hash, which covers its subject and its bytes.
 func (w *rowWriter) appendLink(subject string, link Link) {
 	if w.trail.counts {
 		w.trail.sum += binary.BigEndian.Uint64(link.Hash[:])
 	}
-	w.sums.Append(subject, link) // Nothing in between has a part in it.
+	w.target.Append(subject, link)
 }
 
 // Trail is the sum of all that batches of format 4 and later have changed.

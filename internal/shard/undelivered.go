@@ -43,7 +43,14 @@ func (q queue) exported() Queue {
 	if q.kind == toKey {
 		return Queue{From: strings.Clone(q.from), Key: strings.Clone(q.to)}
 	}
-	return Queue{From: strings.Clone(q.from), To: strings.Clone(q.to)}
+	from, to := cloneBoth(q.from, q.to)
+	return Queue{From: from, To: to}
+}
+
+// cloneBoth allocates once. Neither may be empty.
+func cloneBoth(a, b string) (_, _ string) {
+	both := a + b
+	return both[:len(a)], both[len(a):]
 }
 
 // Queues lists all the queues that are not empty, and reads none of their parcels.

@@ -16,7 +16,10 @@ func (v *view) unkept(q queue) *pb.UnkeptRow { return read[pb.UnkeptRow](v, q.ke
 // noteUnkept adds a delivery to its queue's row. site is the receiver's, and may be nil.
 func (ob *outboxStore) noteUnkept(q queue, delivery []*pb.Parcel, site *pb.SiteRow) {
 	forcings := forcingsAt(site, q.to)
-	row := cmp.Or(ob.unkept(q), &pb.UnkeptRow{Era: site.GetEra(), Forcings: forcings})
+	row := borrowRow(&ob.rowReader, q.key(unkeptTable), &ob.spare.unkept)
+	if row == nil {
+		row = &pb.UnkeptRow{Era: site.GetEra(), Forcings: forcings}
+	}
 	row.Forcings = min(row.Forcings, forcings)
 	for _, parcel := range delivery {
 		row.Stretches = stretchTo(row.Stretches, parcel)
@@ -26,12 +29,12 @@ func (ob *outboxStore) noteUnkept(q queue, delivery []*pb.Parcel, site *pb.SiteR
 
 // stretchTo adds a queue's next parcel to its stretches.
 func stretchTo(stretches []*pb.Unkept, parcel *pb.Parcel) []*pb.Unkept {
-	last := bare(parcel)
-	last.FirstSentIn = parcel.FirstSentIn
-	if n := len(stretches); n > 0 && sameStretch(stretches[n-1].Last, last) && stretches[n-1].Last.FirstSentIn == last.FirstSentIn {
-		stretches[n-1].Last = last
+	if n := len(stretches); n > 0 && sameStretch(stretches[n-1].Last, parcel) && stretches[n-1].Last.FirstSentIn == parcel.FirstSentIn {
+		*stretches[n-1].Last = pb.Parcel{Position: parcel.Position, Index: parcel.Index, Era: parcel.Era, Leaps: parcel.Leaps, FirstSentIn: parcel.FirstSentIn}
 		return stretches
 	}
+	last := bare(parcel)
+	last.FirstSentIn = parcel.FirstSentIn
 	return append(stretches, &pb.Unkept{FirstPosition: parcel.Position, Last: last})
 }
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -22,6 +24,7 @@ type window struct {
 	steps    [windowCommands]inplace.Step
 	entries  [windowCommands]inplace.Entry
 	claims   [windowCommands]claimsRoom
+	mail     [windowCommands]inplace.Mail
 	pair     chain.Pair
 }
 
@@ -61,7 +64,9 @@ type preparedStep struct {
 	changed hashmap.Print
 	// changesHeld says that the change is no opening, so that a record may be in memory.
 	changesHeld bool
-	lane        laneName
+	// usesRecent says that the command, which need not be a step, is about mail or timers.
+	usesRecent bool
+	lane       laneName
 }
 
 func (s *preparedStep) hashable() bool        { return len(s.PreviousHash) == len(s.hash) }
@@ -72,7 +77,7 @@ func (m *Machine) decodeAhead(commands [][]byte) []decoded {
 	w := &m.spare.window
 	list := w.commands[:min(len(commands), windowCommands)]
 	for i := range list {
-		if step := m.decodeCommand(&list[i], commands[i], &w.steps[i], &w.claims[i]); step != nil {
+		if step := m.decodeCommand(w, i, commands[i]); step != nil {
 			m.prepare(&list[i].prepared, step, &w.entries[i])
 		}
 	}
@@ -106,6 +111,9 @@ func (m *Machine) prefetchRecords(s *preparedStep, depth int) {
 	if s.changesHeld {
 		m.commitments.open.prefetch(s.changed, depth)
 	}
+	if s.usesRecent {
+		m.buffered.prefetch(s.print, depth)
+	}
 	if s.GetGranted() != "" {
 		m.outboxes.claims.prefetch(s.print, depth)
 	}
@@ -118,22 +126,28 @@ func commandField(name protoreflect.Name) protowire.Number {
 }
 
 // decodeCommand returns the command's step, if it is one.
-func (m *Machine) decodeCommand(d *decoded, encoded []byte, steps *inplace.Step, claims *claimsRoom) *pb.Step {
+func (m *Machine) decodeCommand(w *window, i int, encoded []byte) *pb.Step {
+	d := &w.commands[i]
 	d.prepared = preparedStep{}
 	if d.refused = checkSize("the command", len(encoded), maxCommandBytes); d.refused != nil {
 		return nil
 	}
-	if step := steps.Decode(encoded); step != nil {
+	if step := w.steps[i].Decode(encoded); step != nil {
 		return step
 	}
 	m.haltIfUnknown(encoded)
 	d.command = pb.Command{}
 	if first, _, _ := protowire.ConsumeTag(encoded); first == claimsField {
-		d.command.Command = claims.empty()
+		d.command.Command = w.claims[i].empty()
 	}
-	if err := d.command.UnmarshalVTUnsafe(encoded); err != nil {
+	if err := w.mail[i].Decode(&d.command, encoded); err != nil {
 		d.refused = invalid("the command cannot be decoded: %v", err)
 		return nil
+	}
+	if subject := cmp.Or(d.command.GetDeliver().GetTo(), d.command.GetDelivered().GetFrom(), d.command.GetPost().GetSubject()); subject != "" {
+		d.prepared.print = hashmap.OfString(subject)
+		m.heads.cached.rows.Expect(d.prepared.print)
+		m.expectRecent(&d.prepared)
 	}
 	return d.command.GetStep()
 }
@@ -148,10 +162,13 @@ func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *inplace.Entry
 	switch id := s.entry.Request.GetId(); {
 	case id == nil:
 	case id.Sequence == 0:
-		m.out.Expect(m.lend(requestTable.key().request(generation(m.clock), step.Subject, 0, id.Name)))
+		m.expect(requestTable.key().request(generation(m.clock), step.Subject, 0, id.Name))
 	default:
 		s.lane = laneName{id.Name, hashmap.OfString(id.Name)}
 		m.lanes.rows.Expect(s.lane.print)
+	}
+	if e := s.entry; e.Takes != 0 || e.Messages != nil || e.Timers != nil {
+		m.expectRecent(s)
 	}
 	if changes := s.entry.Commitments; len(changes) > 0 {
 		if step.Granted != "" || changes[0].GetOpen().GetKey() != "" {
@@ -159,6 +176,11 @@ func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *inplace.Entry
 		}
 		s.changed, s.changesHeld = m.commitments.expect(s, changes[0]), changes[0].GetOpen() == nil
 	}
+}
+
+func (m *Machine) expectRecent(s *preparedStep) {
+	s.usesRecent = true
+	m.buffered.expect(s.print)
 }
 
 func (m *Machine) decodeEntry(s *preparedStep, decoder *inplace.Entry) *tesselv1.Refusal {

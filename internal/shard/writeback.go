@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -17,6 +18,36 @@ type Scope struct {
 	Pending bool
 	// Queues is the index of the outboxes that are not empty.
 	Queues bool
+	// Recent is the rows about mail, timers and alarms. A subject's scope has its own.
+	Recent bool
+	// Outgoing is those of them that hold messages on their way. A leader asks for them all the time, so for a while they will not wait.
+	Outgoing bool
+}
+
+func (s Scope) coversRecent() bool { return s.All || s.Recent || s.Queues }
+
+// Written is a scope that needs no write-back now.
+func (m *Machine) Written() Scope {
+	return Scope{All: !m.Unwritten(), Recent: m.buffered.bytes == 0, Outgoing: !m.buffered.hasOutgoing()}
+}
+
+// Within reports whether a scope has nothing that some written one lacks.
+func (s Scope) Within(written Scope) bool {
+	return written.All || s == Scope{Recent: s.Recent && written.Recent, Outgoing: s.Outgoing && written.Outgoing}
+}
+
+// Widened returns a scope to try after one has failed with ErrUnwritten.
+func (s Scope) Widened(failure error) Scope {
+	if !errors.Is(failure, errRecent) {
+		return Everything
+	}
+	s.Recent = true
+	return s
+}
+
+// showsRecent is for a key, or a span whose keys have one subject. That is nil for a wider span.
+func (s Scope) showsRecent(t table, subject []byte) bool {
+	return s.coversRecent() || s.Outgoing && isOutgoing(t) || subject != nil && string(subject) == s.Subject
 }
 
 // Everything is the scope of a checkpoint, a digest or a listing.
@@ -127,6 +158,8 @@ func (s Scope) coversSpan(from, to []byte) bool {
 // ErrUnwritten ends a read that went beyond its scope. It will succeed once Everything is written back.
 var ErrUnwritten = errors.New("the row may not have been written back")
 
+var errRecent = fmt.Errorf("%w, since it may be recent", ErrUnwritten)
+
 // Confine returns tables that fail with ErrUnwritten rather than show a row that may lag. So too narrow a scope costs only time.
 func (s Scope) Confine(tables Reader) Reader {
 	if s.All {
@@ -144,12 +177,19 @@ func (c *confined) Get(key []byte) ([]byte, bool, error) {
 	if !c.scope.covers(key) {
 		return nil, false, ErrUnwritten
 	}
+	if mayBeRecent(key) && !c.scope.showsRecent(table(key[0]), subjectIn(key)) {
+		return nil, false, errRecent
+	}
 	return c.Reader.Get(key)
 }
 
 func (c *confined) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	if !c.scope.coversSpan(from, to) {
 		return ErrUnwritten
+	}
+	// That has held the span to one table.
+	if subjectAt[from[0]] != 0 && !c.scope.showsRecent(table(from[0]), subjectOfSpan(from, to)) {
+		return errRecent
 	}
 	return c.Reader.Scan(from, to, visit)
 }
@@ -159,8 +199,11 @@ func (m *Machine) Unwritten() bool { return slices.ContainsFunc(m.deferrers, def
 
 // WriteBack brings some rows up to date, between two calls of ApplyDeferring. It reads nothing, and changes no trail.
 func (m *Machine) WriteBack(tables Tables, scope Scope) error {
-	m.out = m.summed(tables)
-	defer func() { m.out, m.sums.Tables = nil, nil }()
+	m.target = tables
+	defer func() { m.target = nil }()
+	if scope.Outgoing {
+		m.buffered.outgoingWaitsFrom = m.clock + outgoingReadMS
+	}
 	return guard(func() { m.writeBack(scope) })
 }
 

@@ -73,7 +73,7 @@ func (d *deferrer) query(q *pb.Query, scope shard.Scope) *pb.Answer {
 	require.NoError(d, d.machine.WriteBack(d.tables, scope))
 	answer, err := shard.Query(scope.Confine(d.tables), q)
 	if errors.Is(err, shard.ErrUnwritten) {
-		return d.query(q, shard.Everything)
+		return d.query(q, scope.Widened(err))
 	}
 	require.NoError(d, err)
 	return answer
@@ -81,11 +81,11 @@ func (d *deferrer) query(q *pb.Query, scope shard.Scope) *pb.Answer {
 
 // chores reads what a leader reads all the time.
 func (d *deferrer) chores() string {
-	scope := shard.Scope{Pending: true}
+	scope := shard.Scope{Pending: true, Recent: true}
 	require.NoError(d, d.machine.WriteBack(d.tables, scope))
 	pending, err := shard.Sweep(scope.Confine(d.tables), "", 100)
 	require.NoError(d, err)
-	stalled, err := shard.Stalled(shard.Scope{}.Confine(d.tables), time.UnixMilli(0))
+	stalled, err := shard.Stalled(scope.Confine(d.tables), time.UnixMilli(0))
 	if errors.Is(err, shard.ErrUnwritten) {
 		d.checkpoint(d)
 		stalled, err = shard.Stalled(d.tables, time.UnixMilli(0))
@@ -226,6 +226,18 @@ func TestWhenRowsAreWrittenBackChangesNothing(t *testing.T) {
 		})
 	}
 	require.Greater(t, fromMemory, len(logs))
+}
+
+// The replica that writes after every batch is held to the release's own verdicts, rows and trail elsewhere.
+func TestTheLastReleasesLogsGiveTheSameWhateverIsInMemory(t *testing.T) {
+	t.Parallel()
+	logs := slices.DeleteFunc(releasedTranscripts(t, "sixth"), func(log transcript) bool { return len(slices.Concat(log.Batches...)) > propertySeeds<<10 })
+	require.NotEmpty(t, logs)
+	for seed, log := range logs {
+		t.Run(log.Name, func(t *testing.T) {
+			requireWritingBackChangesNothing(t, log.Batches, rand.New(rand.NewPCG(uint64(seed), 4)))
+		})
+	}
 }
 
 // follow catches up with a rig.

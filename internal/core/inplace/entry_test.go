@@ -2,6 +2,7 @@ package inplace
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -88,6 +89,47 @@ func TestAStepDecodesInPlaceAsItWouldAfresh(t *testing.T) {
 		}
 	}
 	require.Less(t, decoded, 20_000)
+}
+
+type codec interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+func TestMailDecodesInPlaceAsItWouldAfresh(t *testing.T) {
+	random, mail, item, command := rand.New(rand.NewPCG(1, 2)), new(Mail), new(Item), new(pb.Command)
+	parcel := &pb.Parcel{Position: 3, Index: 1, Era: 5, Content: &pb.Parcel_Message{Message: &tesselv1.Message{To: "s/k/2", Command: "do", Data: []byte("x")}}}
+	front := &pb.Parcels{From: "s/k/1", Destination: &pb.Parcels_To{To: "s/k/2"}, Parcels: []*pb.Parcel{parcel, parcel}, ToEra: 2, ToForcings: new(uint64)}
+	receipt := &pb.Delivered{From: "s/k/1", Destination: &pb.Delivered_To{To: "s/k/2"}, Position: 3, ToForcings: new(uint64(7))}
+	asCommand := func(encoded []byte) (codec, error) {
+		*command = pb.Command{}
+		return command, mail.Decode(command, encoded)
+	}
+	asItem := func(encoded []byte) (codec, error) { return item.Decode(encoded) }
+	for _, c := range []struct {
+		codec
+		decode func([]byte) (codec, error)
+	}{
+		{&pb.Command{Command: &pb.Command_Deliver{Deliver: front}}, asCommand},
+		{&pb.Command{Command: &pb.Command_Delivered{Delivered: receipt}}, asCommand},
+		{&tesselv1.InboxItem{Sequence: 4, EchoMs: 9, Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{From: "s/k/1", Data: []byte("x")}}}, asItem},
+		{&tesselv1.InboxItem{Sequence: 4, Item: &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: "t", SetAt: 2}}}, asItem},
+	} {
+		sound := pb.Encode(c.codec)
+		require.Zero(t, testing.AllocsPerRun(10, func() { _, _ = c.decode(sound) }))
+		for range 20_000 {
+			encoded := slices.Repeat(sound, 1+random.IntN(4)/3)
+			for range random.IntN(3) {
+				encoded[random.IntN(len(encoded))] = byte(random.IntN(1 << (5 + random.IntN(4))))
+			}
+			want := reflect.New(reflect.TypeOf(c.codec).Elem()).Interface().(codec)
+			wantErr := want.UnmarshalVT(encoded)
+			got, err := c.decode(encoded)
+			if require.Equal(t, wantErr != nil, err != nil, "%x", encoded); err == nil {
+				require.Equal(t, pb.Encode(want), pb.Encode(got), "%x", encoded)
+			}
+		}
+	}
 }
 
 func FuzzEntryDecoder(f *testing.F) {

@@ -68,8 +68,8 @@ type state struct {
 	anyDue    bool
 	// headBytes is what the machine's cached heads take.
 	headBytes int
-	// unwritten says that the machine has changes which active lacks.
-	unwritten bool
+	// written is a scope in which active lacks none of the machine's changes.
+	written shard.Scope
 
 	// active lies over frozen, which lies over the disk. Frozen is there while its
 	// checkpoint is written, and it makes no difference whether the disk has it yet.
@@ -147,7 +147,7 @@ func (s *Shard) summarize(next *state, mark Mark) {
 	next.nextDue, next.anyDue = s.machine.NextDue()
 	next.nextChore, next.generations = s.machine.NextChore(), s.machine.KeyGenerations()
 	next.archived, next.trail = s.machine.Archived(), s.machine.Trail()
-	next.headBytes, next.unwritten = s.machine.HeadBytes(), s.machine.Unwritten()
+	next.headBytes, next.written = s.machine.HeadBytes(), s.machine.Written()
 }
 
 // change replaces the state between two calls of Apply, while no reader is pinning it.

@@ -67,13 +67,13 @@ func (ws *wishes) take() (waiting []*wish) {
 
 // pinWritten is pin for a reader of rows. It may wait for one call of Apply.
 func (s *Shard) pinWritten(scope shard.Scope) (pinned, error) {
-	if needsNone := scope == (shard.Scope{}); needsNone || !s.state.Load().unwritten {
+	if scope.Within(s.state.Load().written) {
 		now, d, err := s.pin()
-		switch {
-		case err != nil || !now.unwritten:
-			return pinned{now, d, shard.Everything}, err
-		case needsNone:
-			return pinned{now, d, scope}, nil
+		if err != nil {
+			return pinned{}, err
+		}
+		if scope.Within(now.written) {
+			return pinned{now, d, now.written}, nil
 		}
 		if err := s.unpin(now, d, nil); err != nil {
 			return pinned{}, err
@@ -103,7 +103,7 @@ func (s *Shard) grantWishes() {
 func (s *Shard) writeBack(scope shard.Scope) error {
 	return s.unlessGone(func() error {
 		now := s.state.Load()
-		if !now.unwritten {
+		if now.written.All {
 			return nil
 		}
 		err := s.machine.WriteBack(tables{Table: now.active.Table}, scope)
@@ -116,14 +116,14 @@ func (s *Shard) writeBack(scope shard.Scope) error {
 
 // showWritten publishes what the machine has written back since the present state.
 func (s *Shard) showWritten(now *state) {
-	if view, unwritten := now.active.Table.View(), s.machine.Unwritten(); view != now.active || unwritten != now.unwritten {
+	if view, written := now.active.Table.View(), s.machine.Written(); view != now.active || written != now.written {
 		next := *now
-		next.active, next.unwritten = view, unwritten
+		next.active, next.written = view, written
 		s.publish(&next)
 	}
 }
 
-// readWritten runs look with a scope written back. If it goes beyond that, it runs again with everything.
+// readWritten runs look with a scope written back. If it goes beyond that, it runs again with more.
 func (s *Shard) readWritten(scope shard.Scope, look func(pinned) error, unpin func(*state, *disk, error) error) error {
 	p, err := s.pinWritten(scope)
 	if err != nil {
@@ -135,5 +135,5 @@ func (s *Shard) readWritten(scope shard.Scope, look func(pinned) error, unpin fu
 	if err := unpin(p.state, p.disk, nil); err != nil {
 		return err
 	}
-	return s.readWritten(shard.Everything, look, unpin)
+	return s.readWritten(scope.Widened(err), look, unpin)
 }

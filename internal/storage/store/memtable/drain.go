@@ -104,7 +104,7 @@ func (t *Table) Rows(table byte) iter.Seq[Row] {
 func (t *Table) Check() error {
 	for _, s := range t.rows {
 		for i := 0; s != nil && i < len(s.writes); i++ {
-			if w := &s.writes[i]; w.sum != shard.RowSum(t.blocks.key(w), t.blocks.value(w)) {
+			if w := &s.writes[i]; w.sum != t.blocks.sum(w) {
 				return fmt.Errorf("%w: row %q has changed in memory", shard.ErrDamaged, t.blocks.key(w))
 			}
 		}

@@ -2,6 +2,7 @@ package memtable
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"math"
 	"sort"
 	"unsafe"
@@ -93,6 +94,13 @@ func (b blocks) value(w *write) []byte {
 		return nil
 	}
 	return b.at(w.at)[w.keyBytes:][:w.valueBytes:w.valueBytes]
+}
+
+var sumSeed = maphash.MakeSeed()
+
+// sum never leaves its process, so it can be the quickest hash that there is.
+func (b blocks) sum(w *write) uint32 {
+	return uint32(maphash.Bytes(sumSeed, b.at(w.at)[:int(w.keyBytes)+len(b.value(w))])) + w.keyBytes
 }
 
 // expect starts to fetch a write's key, or its value too.

@@ -146,8 +146,8 @@ func (t *Table) Put(key, value []byte) {
 
 func (t *Table) addRow(key, value []byte) *write {
 	w, room := add(t, t.seriesOf(key), key, hashmap.Of(key), len(value))
-	w.sum = shard.RowSum(key, value)
 	copy(room, value)
+	w.sum = t.blocks.sum(w)
 	return w
 }
 
