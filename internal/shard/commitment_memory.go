@@ -190,7 +190,7 @@ func (t *openCommitments) replace(old *heldRecord, name heldName, record *commit
 	return true
 }
 
-// take prefers the record that was dropped last, which is still in the processor's cache.
+// take prefers the record that was dropped last.
 func (t *openCommitments) take() *heldRecord {
 	if t.fresh == 0 {
 		return new(heldRecord)
@@ -199,6 +199,10 @@ func (t *openCommitments) take() *heldRecord {
 	r, last := t.spare[t.fresh], len(t.spare)-1
 	t.spare[t.fresh], t.spare[last] = t.spare[last], nil
 	t.spare, t.bytes = t.spare[:last], t.bytes-r.bytes()
+	if t.fresh >= 2 { // They were dropped in an earlier batch, and perhaps by another core.
+		prefetch.Value(t.spare[t.fresh-2])
+		prefetch.Bytes(t.spare[t.fresh-1].flat)
+	}
 	return r
 }
 

@@ -75,7 +75,12 @@ func (s *flatSubject) rare() *pb.SubjectRow {
 func (s *flatSubject) parse(row []byte) {
 	s.subjectNumbers, s.tail, s.decoded = subjectNumbers{}, s.tail[:0], false
 	words := s.words()
-	for at := 0; at < len(row); {
+	at := 0
+	// Nearly every row begins with a small epoch and a run.
+	if len(row) >= 11 && row[0] == byte(tagOf[0]) && row[1] < 0x80 && row[2] == runTag {
+		s.Epoch, s.Run, at = uint64(row[1]), binary.LittleEndian.Uint64(row[3:]), 11
+	}
+	for at < len(row) {
 		// The fields from 7 to 15 lie side by side, and have tags of one byte.
 		if word := bits.RotateLeft8(row[at], -3) - 7 + 2; word-2 <= 15-7 {
 			words[word], at = uvarintAt(row, at+1)
@@ -166,7 +171,7 @@ func (s *flatSubject) appendTo(row []byte) []byte {
 // nonzeroWords has a bit for each.
 func (n *subjectNumbers) nonzeroWords() (set uint32) {
 	w := n.words()
-	for i := len(w) - 2; i >= 0; i -= 2 {
+	for i := len(w) - 2; i >= 0; i -= 2 { // Their number is even.
 		set = set<<2 | isSet(w[i+1])<<1 | isSet(w[i])
 	}
 	return set

@@ -9,6 +9,7 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
@@ -57,6 +58,27 @@ type Applied struct {
 	Lacking bool
 	// Restoring says that a restore is not done. Its batch must be applied again, before any other.
 	Restoring bool
+
+	lists *appliedLists
+}
+
+// appliedLists is memory for the lists of an Applied that have an item for most steps.
+type appliedLists struct {
+	hashes   []chain.Hash
+	appended []string
+	settled  []subject.Hash
+}
+
+var spareLists = sync.Pool{New: func() any { return new(appliedLists) }}
+
+// Recycle lets a later call of Apply use the memory of Hashes, Appended and Settled. It need not be called.
+func (a *Applied) Recycle() {
+	if lists := a.lists; lists != nil {
+		clear(a.Appended)
+		lists.appended, lists.settled = a.Appended[:0], a.Settled[:0]
+		a.Hashes, a.Appended, a.Settled, a.lists = nil, nil, nil, nil
+		spareLists.Put(lists)
+	}
 }
 
 // roomFor returns an Applied that has a place for each command of some batches.
@@ -65,9 +87,11 @@ func roomFor(batches []*pb.Batch) Applied {
 	for _, batch := range batches {
 		commands += len(batch.GetCommands())
 	}
+	lists := spareLists.Get().(*appliedLists)
+	lists.hashes = slices.Grow(lists.hashes[:0], commands)[:commands]
 	a := Applied{Results: make([][]*pb.Result, len(batches)), Hashes: make([][]chain.Hash, len(batches)), Trails: make([]uint64, len(batches))}
-	a.Appended = slices.Grow(a.Appended, commands)
-	results, hashes := make([]*pb.Result, commands), make([]chain.Hash, commands)
+	a.lists, a.Appended, a.Settled = lists, slices.Grow(lists.appended, commands), lists.settled
+	results, hashes := make([]*pb.Result, commands), lists.hashes
 	for i, batch := range batches {
 		n := len(batch.GetCommands())
 		a.Results[i], results = results[:n:n], results[n:]

@@ -24,12 +24,7 @@ func (s *commitmentStore) isUnused(h *head, origin uint64) bool {
 }
 
 // originOf returns the position that an id names in the subject's journal, or 0.
-func (h *head) originOf(id string) uint64 {
-	if origin := commitment.OriginOf(id); origin.Tag == commitment.TagOfHash(h.hashed) {
-		return origin.Position
-	}
-	return 0
-}
+func (h *head) originOf(id string) uint64 { return commitment.PositionIn(h.hashed, id) }
 
 // hasReached reports whether the origin of an id is an entry in the subject's journal.
 func (h *head) hasReached(id string) bool {

@@ -21,18 +21,20 @@ type Origin struct {
 type SubjectTag [8]byte
 
 // TagOf uses the bits that do not choose the subject's shard.
-func TagOf(owner string) SubjectTag { return TagOfHash(subject.HashOf(owner)) }
+func TagOf(owner string) (tag SubjectTag) {
+	binary.BigEndian.PutUint64(tag[:], tagWord(subject.HashOf(owner)))
+	return tag
+}
 
-// TagOfHash is TagOf for a subject's hash: its low half, in hexadecimal.
-func TagOfHash(owner subject.Hash) (tag SubjectTag) {
+// tagWord is the low half of a hash as eight hexadecimal digits.
+func tagWord(owner subject.Hash) uint64 {
 	const each = 0x0101010101010101
 	digits := uint64(uint32(owner))
 	digits = (digits | digits<<16) & 0x0000ffff0000ffff
 	digits = (digits | digits<<8) & 0x00ff00ff00ff00ff
 	digits = (digits | digits<<4) & (0x0f * each)
 	letters := (digits + 6*each) >> 4 & each
-	binary.BigEndian.PutUint64(tag[:], digits+'0'*each+letters*('a'-'0'-10))
-	return tag
+	return digits + '0'*each + letters*('a'-'0'-10)
 }
 
 // WithOrigin returns the id of a commitment that a subject opens at a position, given a name that no other has.
@@ -43,21 +45,37 @@ func WithOrigin(unique, owner string, position uint64) string {
 }
 
 // OriginOf returns the zero Origin for an id that has none.
-func OriginOf(id string) (origin Origin) {
-	end, scale := len(id)-1, uint64(1)
-	for ; end >= 0 && id[end]-'0' <= 9; end, scale = end-1, scale*10 {
-		origin.Position += uint64(id[end]-'0') * scale
-	}
-	start, digits := end-len(origin.Tag), len(id)-1-end
-	if digits == 0 || start < 1 || id[end] != '-' || id[start-1] != '-' {
+func OriginOf(id string) Origin {
+	tag, position := cutOrigin(id)
+	if tag == "" {
 		return Origin{}
 	}
-	if digits >= 20 {
+	return Origin{SubjectTag([]byte(tag)), position}
+}
+
+// PositionIn returns the position of an id's origin, if that may be in the journal of the subject with this hash, and otherwise 0.
+func PositionIn(owner subject.Hash, id string) uint64 {
+	if tag, position := cutOrigin(id); tag != "" && binary.BigEndian.Uint64([]byte(tag)) == tagWord(owner) {
+		return position
+	}
+	return 0
+}
+
+func cutOrigin(id string) (tag string, position uint64) {
+	end, scale := len(id)-1, uint64(1)
+	for ; end >= 0 && id[end]-'0' <= 9; end, scale = end-1, scale*10 {
+		position += uint64(id[end]-'0') * scale
+	}
+	start, digits := end-len(SubjectTag{}), len(id)-1-end
+	if digits == 0 || start < 1 || id[end] != '-' || id[start-1] != '-' {
+		return "", 0
+	}
+	if digits >= 20 { // It may have overflowed.
 		if _, err := strconv.ParseUint(id[end+1:], 10, 64); err != nil {
-			return Origin{}
+			return "", 0
 		}
 	}
-	return Origin{SubjectTag([]byte(id[start:end])), origin.Position}
+	return id[start:end], position
 }
 
 // IsIn reports whether an origin may be in a subject's journal.

@@ -1,6 +1,8 @@
 package inplace
 
 import (
+	"encoding/binary"
+
 	vttime "github.com/planetscale/vtprotobuf/types/known/timestamppb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -82,7 +84,14 @@ func (d *Entry) decodeOther(field byte, part, whole string) error {
 }
 
 func decodeTime(t *timestamppb.Timestamp, s string) error {
-	seconds, s := varint(s, 1)
+	var seconds uint64
+	// Seconds have five bytes from 1978 to past 3000.
+	if len(s) >= 8 && binary.LittleEndian.Uint64([]byte(s[:8]))&0x80_80808080_ff == 0x00_80808080_08 {
+		word := binary.LittleEndian.Uint64([]byte(s[:8])) >> 8
+		seconds, s = word&0x7f|word>>1&(0x7f<<7)|word>>2&(0x7f<<14)|word>>3&(0x7f<<21)|word>>4&(0x7f<<28), s[6:]
+	} else {
+		seconds, s = varint(s, 1)
+	}
 	nanos, s := varint(s, 2)
 	*t = timestamppb.Timestamp{}
 	if t.Seconds, t.Nanos = int64(seconds), int32(nanos); s == "" {

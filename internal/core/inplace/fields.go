@@ -25,8 +25,8 @@ const (
 func varint(s string, field byte) (n uint64, rest string) {
 	if len(s) > 0 && s[0] == field<<3|varintType {
 		// A number of ten bytes may overflow, which the generated decoders allow.
-		for i := 1; i < len(s) && i <= binary.MaxVarintLen64; i++ {
-			if n |= uint64(s[i]&0x7f) << (7 * (i - 1) & 63); s[i] < 0x80 {
+		for i, shift := 1, uint(0); i < len(s) && shift < 64; i, shift = i+1, shift+7 {
+			if n |= uint64(s[i]&0x7f) << shift; s[i] < 0x80 {
 				return n, s[i+1:]
 			}
 		}
@@ -54,15 +54,15 @@ func text(s string, field byte) (value, rest string) {
 // has reports whether the first field may be one that message takes.
 func has(s string, field byte) bool { return len(s) > 0 && s[0] == field<<3|bytesType }
 
-// message takes a value of under 2 MiB, given that the encoding has it.
+// message takes a value of under 16 KiB, given that the encoding has it. Beside a larger one, allocating costs little.
 func message(s string) (value, rest string, sound bool) {
-	size := 0
-	for i := 1; i < len(s) && i <= 3; i++ {
-		if size |= int(s[i]&0x7f) << (7 * (i - 1) & 63); s[i] < 0x80 {
-			if rest = s[i+1:]; size >= 0 && size <= len(rest) {
-				return rest[:size], rest[size:], true
-			}
-			break
+	if len(s) > 2 {
+		from, size := 2, int(s[1])
+		if size >= 0x80 {
+			from, size = 3, size&0x7f|int(int8(s[2]))<<7 // That is negative if the size goes on.
+		}
+		if uint(size) <= uint(len(s)-from) {
+			return s[from : from+size], s[from+size:], true
 		}
 	}
 	return "", s, false
