@@ -176,6 +176,8 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [A round's cost](cost-of-a-round.md): what is paid for each round and wake-up.
 - [The quiet server](the-quiet-server.md): threads that follow the load, and an idle server's wakings.
 - [A commitment's cost](cost-of-a-commitment.md): slots, keys and what is left.
+- [Flat records](flat-records.md): what applying costs, under one set of rules, and what still stands in the way.
+- [Rows that wait](rows-that-wait.md): mail, timers and alarms that never reach the tables.
 - [Slow steps](slow-steps.md): where the slowest wait.
 - [Holding the peak](holding-the-peak.md): long runs on a disk.
 - [Many subjects](many-subjects.md): two million in place of 200,000.
