@@ -32,12 +32,13 @@ Times on a shared machine varied by a factor of two, so two steadier measures st
 | --- | --- | --- |
 | Before | 36,900 | 1.1 |
 | First try: a decoder with a cursor, heads with a lazy tail, commitments as bytes, one checksum by AES | 30,100 | 0.1 |
-| Strings as cursors, so that the decoder is inlined | −1,600 | |
-| Each rule behind a test of whether the step concerns it, text checked by words, and no `cmp.Or` | −3,700 | |
-| No lookup of an id that names its own entry | −900 | |
-| One hash for each name, and no key hashed for the trail | −1,200 | |
+| Strings as cursors, so that the decoder is inlined | −1,500 | |
+| Each rule behind a test of whether the step concerns it, text checked by words, and no `cmp.Or` | −4,100 | |
+| No lookup of an id that names its own entry | −1,000 | |
+| One hash for each name, and no key hashed for the trail | −700 | |
 | Heads parsed by runs of fields, and fewer probes of the maps | −600 | |
-| Spare records fetched ahead, lists used again, origins in registers | −400 | 0.07 |
+| Rules that were added meanwhile, and the buffer of rows | +200 | |
+| Times decoded by words, spare records fetched ahead, lists used again, origins in registers | −600 | 0.07 |
 | After | 21,800 | 0.07 |
 
 The four after the first were measured in one build, and are told apart by function.

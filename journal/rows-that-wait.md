@@ -29,7 +29,7 @@ Instructions and allocations are for one replica that applies a recorded log of 
 | Message | 8.3 | 8.3 | 0.6 | 67,500 | 56,500 | 61 | 5 |
 | Timer | 7.2 | 7.2 | 1.2 | 50,800 | 42,900 | 33 | 7 |
 | Deadline | 2.3 | 2.3 | 0.2 | 30,900 | 26,900 | 4.8 | 0.3 |
-| Long action | 24 | 15 | 3.2 | 103,000 | 96,800 | 63 | 34 |
+| Long action | 24 | 15 | 3.2 | 103,000 | 96,800 | 63 | 33 |
 
 The buffer alone took no allocation away. Decoding deliveries, items and timers in place did that. For the whole site a message went from 306 allocations to 139, and a timer from 180 to 98.
 

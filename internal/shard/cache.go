@@ -26,8 +26,8 @@ func (s *stamped[V]) memory() []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(&s.row)), unsafe.Sizeof(s.row))
 }
 
-func (s *stamped[V]) store(row V, now uint32) {
-	s.row, s.set = row, now
+func (s *stamped[V]) store(row *V, now uint32) {
+	s.row, s.set = *row, now
 	s.sum = cachedSum(s.memory())
 }
 
@@ -45,7 +45,7 @@ func (c *cache[V]) get(key hashmap.Print) *V {
 }
 
 func (c *cache[V]) set(key hashmap.Print, row V) {
-	c.rows.Add(key).store(row, c.now)
+	c.rows.Add(key).store(&row, c.now)
 }
 
 // evictionSample is how many rows are compared to pick one to drop. Sampling

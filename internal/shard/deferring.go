@@ -44,7 +44,7 @@ func (d *deferring[V, C]) lendText(s textSpan) string {
 }
 
 // change sets a row without writing it. first says that the tables were up to date, and that rest is zero.
-func (d *deferring[V, C]) change(key hashmap.Print, name string, row V) (rest *C, first bool) {
+func (d *deferring[V, C]) change(key hashmap.Print, name string, row *V) (rest *C, first bool) {
 	kept := d.rows.Add(key)
 	kept.store(row, d.now)
 	if first = kept.change == 0; first {

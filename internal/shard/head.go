@@ -89,7 +89,7 @@ func (c *common) save(h *head) {
 	}
 	h.row.set(row)
 	if c.defers() && h.row.fits() {
-		unwritten, first := c.heads.cached.change(h.print, h.subject, h.tip)
+		unwritten, first := c.heads.cached.change(h.print, h.subject, &h.tip)
 		if unwritten.now = change.now; first {
 			unwritten.written = change.written
 		}

@@ -84,7 +84,7 @@ func (v *view) newest(name string) uint64 {
 // setLane files a lane's newest request under the present generation. It does not keep the row, whose subject has a hash.
 func (rq *requestStore) setLane(name string, of subject.Hash, row *pb.RequestRow) {
 	key, now := rq.lanes.printOf(name), generation(rq.clock)
-	request, _ := rq.lanes.change(key, name, lane{row.Sequence, now})
+	request, _ := rq.lanes.change(key, name, &lane{row.Sequence, now})
 	*request = laneRequest{rq.lanes.keepText(row.Subject), row.Digest, row.Position, row.Contested}
 	if !rq.defers() {
 		rq.lanes.writeOne(key)

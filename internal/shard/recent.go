@@ -42,6 +42,8 @@ const (
 	mostRecentBytes = 1 << 20
 	// A subject's rows are searched one by one. More than these are a backlog, which is left to the tables.
 	mostRecentBytesOfOne = 4 << 10
+	// mostLentBytes is about what a shard keeps of the memory that it lends values in.
+	mostLentBytes = 128 << 10
 	// recentMS is how long a subject's rows wait after its last change, by the shard's clock. They may wait twice that.
 	recentMS = 1000
 	// outgoingReadMS is how long outgoing rows do not wait after a reader has had to ask for them.
@@ -63,8 +65,9 @@ type recentRows struct {
 	waits bool
 	// These are by the shard's clock.
 	now, sweptAt, outgoingWaitsFrom uint64
-	// lent has copies of the values that the present call of Apply has read. It is nil between calls.
-	lent, lentRoom []byte
+	// lent has copies of the values that the present call of Apply has read. Between calls, lends is false.
+	lent  []byte
+	lends bool
 }
 
 // recentList is one subject's rows, side by side in no order.
@@ -178,23 +181,22 @@ func (r *recentRows) get(key []byte) (value []byte, found bool) {
 	if row == nil {
 		return nil, false
 	}
-	if checkUnchanged(row.hashes().value == xxhash.Sum64(row.value())); r.lent == nil {
+	if checkUnchanged(row.hashes().value == xxhash.Sum64(row.value())); !r.lends {
 		return bytes.Clone(row.value()), true
 	}
 	if len(row) > cap(r.lent)-len(r.lent) {
-		r.lentRoom = make([]byte, 0, min(2*cap(r.lent), 256<<10)+mostRecentBytesOfOne)
-		r.lent = r.lentRoom
+		r.lent = make([]byte, 0, min(2*cap(r.lent), mostLentBytes)+mostRecentBytesOfOne)
 	}
 	r.lent = append(r.lent, row.value()...)
 	return slices.Clip(r.lent[len(r.lent)-len(row.value()):]), true
 }
 
 // beginApply and endApply bound the life of the values that get lends.
-func (r *recentRows) beginApply() { r.lent = append(r.lentRoom, make([]byte, 1)...) }
+func (r *recentRows) beginApply() { r.lends = true }
 
 func (r *recentRows) endApply() {
 	clear(r.lent) // So a pointer that was kept goes wrong in every test, and not by chance.
-	r.lent, r.waits = nil, false
+	r.lent, r.lends, r.waits = r.lent[:0], false, false
 }
 
 // take removes a row, if it is here. It takes nil too.

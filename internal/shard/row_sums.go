@@ -78,13 +78,13 @@ func checkUnchanged(unchanged bool) {
 
 // stored returns a value as the tables have it, with a sum once the shard has those. That is good until the next.
 func (w *rowWriter) stored(hashes rowHashes, key, value []byte) (row []byte) {
-	switch {
+	switch row = w.value[:0]; {
 	case !rowsHaveSums.isIn(*w.rules), table(key[0]) == snapshotTable: // A snapshot has its own, and a damaged one is passed over.
-		row = append(w.value[:0], value...)
+		row = append(row, value...)
 	case table(key[0]) == rulesTable: // An earlier release reads the number's low half, to say why it cannot go on.
-		row = append(binary.BigEndian.AppendUint32(w.value[:0], rowSum(key, value[4:])), value[4:]...)
+		row = append(binary.BigEndian.AppendUint32(row, rowSum(key, value[4:])), value[4:]...)
 	default:
-		row = appendSummed(w.value[:0], hashes, value)
+		row = appendSummed(row, hashes, value)
 	}
 	if len(row) <= 2*scratchBytes {
 		w.value = row

@@ -192,7 +192,16 @@ type encodable interface {
 // scratchBytes is the size up to which a row is encoded without allocating.
 const scratchBytes = 4 << 10
 
-func (w *rowWriter) write(key rowKey, row encodable) { w.put(key, w.encode(row)) }
+func (w *rowWriter) write(key rowKey, row encodable) {
+	value := w.encode(row)
+	if table(key[0]) != snapshotTable {
+		w.put(key, value)
+		return
+	}
+	// It may be large, and gets no checksum, so it is spared a copy.
+	w.trail.add(key, hashed(key, value))
+	w.target.Put(w.lendKey(key), value)
+}
 
 // encode returns bytes that are good until it is next called.
 func (w *rowWriter) encode(row encodable) []byte {
