@@ -125,7 +125,7 @@ var limitSources = map[string]string{
 	"Calls of an action that catches up after an outage":                                    "host/executor.leastRate host/executor.longestBacklog",
 	"Requests whose subject's host must be read from the disk":                              "routing/dispatch.maxLookups routing/dispatch.workTime",
 	"A target's `Retry-After`":                                              "host/executor.LongestWait",
-	"Rows that a replica has changed and not yet written":                   "shard.mostChanges shard.mostChanges shard.mostUnwrittenClaims shard.mostClaimsOfOne",
+	"Rows that a replica has changed and not yet written":                   "shard.mostChanges shard.mostChanges shard.mostUnwrittenClaims shard.mostClaimsOfOne shard.mostRecentBytes shard.mostRecentBytesOfOne",
 	"Timers that a replica holds in memory":                                 "shard.mostCachedTimers shard.mostCachedTimerBytes",
 	"Claims of chosen keys on their way to one shard":                       "shard/replica.claimBatchesAtOnce shard/replica.mostClaimsInBatch",
 	"Standbys of subjects that run elsewhere":                               "host.defaultIdle",
