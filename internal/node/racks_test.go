@@ -59,6 +59,6 @@ func TestABusyRackThatIsCutOffCostsOneWaitForAFourthServer(t *testing.T) {
 		time.Sleep(400 * time.Millisecond)
 		away := load.Verify()
 		t.Log(away)
-		require.Less(t, away, 250*time.Millisecond, "two ticks for the fourth server, with the failover in the first")
+		require.Less(t, away, 100*time.Millisecond, "a failover, and two polls until a spare is the fourth server")
 	})
 }

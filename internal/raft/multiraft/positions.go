@@ -28,6 +28,8 @@ type flushes struct {
 	witnesses map[NodeID]witnessRecord
 	// noted is the last index that the witnesses were told is on a quorum. due was that at the last tick, and overdue at the one before.
 	noted, due, overdue uint64
+	// polled was the last index on a quorum at the last poll, and late at the one before.
+	polled, late uint64
 	// The witnesses have been sent the entries after tailFrom, up to tailTo.
 	tailFrom, tailTo uint64
 	// toldOutsiders is the commit index when they were last told.
@@ -205,8 +207,11 @@ func (g *Group) pollServers(tick bool) {
 	}
 	g.tellOutsiders()
 	heard := len(g.members.voters) + len(g.members.witnesses) - g.countSilent(g.members.voters) - g.countSilent(g.members.witnesses)
-	l.thin = heard < positionServers || g.onServers(positionServers) < l.overdue
-	needed := l.needsSpare
+	needed, secure := l.needsSpare, g.onServers(positionServers)
+	// A spare is as good a fourth as any, so it is asked much sooner. It is kept until a tick, since to begin is to ask them all.
+	prefersSpare := g.mustUseSpares() && (secure < l.late || needed && !tick)
+	l.late, l.polled = l.polled, g.onQuorum()
+	l.thin = heard < positionServers || secure < l.overdue || prefersSpare
 	l.needsSpare = l.thin && g.mustUseSpares()
 	g.tellSpares(tick || !needed)
 	g.releaseAcks()
