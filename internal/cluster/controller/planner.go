@@ -46,6 +46,7 @@ func (r *Replica) run(ctx context.Context) {
 	tick := time.NewTicker(planEvery)
 	defer tick.Stop()
 	var sightings sightings
+	var loads steadyLoads
 	var relaxation placement.Relaxation
 	var resumed time.Time
 	tokens := tokenKeeper{r, map[string]issue{}}
@@ -77,6 +78,7 @@ func (r *Replica) run(ctx context.Context) {
 			}
 			current, leads := r.current()
 			survey := sightings.survey(current, r.Roster.View(), r.Clock.Uptime())
+			loads.apply(survey.Leaders, r.Clock.Uptime())
 			roomsAreBack := relaxation.IsOver(current, survey, r.Clock.Uptime())
 			if !leads {
 				continue
