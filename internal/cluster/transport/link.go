@@ -42,8 +42,6 @@ type link struct {
 
 	// peerBrisk says that the peer has promised a frame at every tick.
 	peerBrisk atomic.Bool
-	// peerStrained says that the peer's cores are full.
-	peerStrained atomic.Bool
 	// peerBackedUp says that the peer waits for the rest of our frames.
 	peerBackedUp atomic.Bool
 	// backedUpBeyond is how much longer the last SayBackedUp holds.
@@ -179,7 +177,6 @@ func (m *Mesh) receive(l *link) error {
 func (l *link) noteBeat(bits Channel) {
 	l.peerBrisk.Store(bits&briskBeat != 0)
 	l.peerBackedUp.Store(bits&backedUpBeat != 0)
-	l.peerStrained.Store(bits&strainedBeat != 0)
 }
 
 func (m *Mesh) deliver(l *link, f frame) error {

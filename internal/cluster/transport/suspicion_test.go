@@ -86,25 +86,3 @@ func TestUnevenTicksDoNotDelayASuspicion(t *testing.T) {
 	}
 	require.Equal(t, leastPatience, ticks*briskTick)
 }
-
-func TestAPeerWhoseCoresAreFullIsGivenLonger(t *testing.T) {
-	var own strain
-	now, used := time.Hour, time.Duration(0)
-	busyFor := func(span time.Duration, percent time.Duration) (strained bool) {
-		for end := now + span; now < end; {
-			now, used = now+briskTick, used+briskTick*percent/100
-			strained = own.holds(now, func() time.Duration { return used })
-		}
-		return strained
-	}
-	require.False(t, busyFor(time.Second, 60))
-	require.False(t, busyFor(strainWindow/4, 100), "one collection")
-	require.False(t, busyFor(2*strainWindow, 60))
-	require.True(t, busyFor(2*strainWindow, 90))
-	require.False(t, busyFor(strainLasts+strainWindow, 60))
-
-	s := newSuspicion()
-	s.live(time.Minute, 10*time.Millisecond)
-	s.strained, s.seconded = true, true
-	require.Equal(t, strainedPatience, s.timeToSuspect())
-}

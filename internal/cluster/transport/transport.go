@@ -91,7 +91,6 @@ type Mesh struct {
 	changed      []string      // peers that the watchers have yet to hear about
 	awake        time.Duration // time since Start, less what was spent frozen
 	load         streak        // of a worker
-	strain       strain        // of this process
 	generation   uint64        // the last one given to any peer
 	serial       uint64        // the last one given to any link
 	oldestServer uint32        // as in RefuseServersBefore

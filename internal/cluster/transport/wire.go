@@ -30,8 +30,6 @@ const (
 	briskBeat Channel = 1 << iota
 	// backedUpBeat says that the receiver's frames arrive more slowly than it writes them.
 	backedUpBeat
-	// strainedBeat says that the sender's cores are full, so that its frames may be late.
-	strainedBeat
 )
 
 type frame struct {
