@@ -1522,7 +1522,7 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\brestored\x18( \x01(\bR\brestored\x12\x14\n" +
 	"\x05epoch\x18\n" +
 	" \x01(\x04R\x05epoch\x12\x15\n" +
-	"\x05calls\x18\xca\x02 \x03(\fR\x05calls\"\xa9\x02\n" +
+	"\x05calls\x18\xca\x02 \x03(\fR\x05calls\"\xaf\x02\n" +
 	"\x06RunRow\x12#\n" +
 	"\x04host\x18\x01 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x18\n" +
@@ -1531,8 +1531,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
 	"renewed_ms\x18\x05 \x01(\x04R\trenewedMs\x12*\n" +
 	"\x11extended_until_ms\x18\n" +
-	" \x01(\x04R\x0fextendedUntilMs\x12*\n" +
-	"\x11granted_before_ms\x18\v \x01(\x04R\x0fgrantedBeforeMs\x12\x18\n" +
+	" \x01(\x04R\x0fextendedUntilMs\x120\n" +
+	"\x11granted_before_ms\x18\v \x01(\x04B\x04\xf8\xf3(\aR\x0fgrantedBeforeMs\x12\x18\n" +
 	"\ayielded\x18n \x01(\bR\ayielded\x12\x1d\n" +
 	"\n" +
 	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xa8\x04\n" +
