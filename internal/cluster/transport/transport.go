@@ -91,6 +91,7 @@ type Mesh struct {
 	changed      []string      // peers that the watchers have yet to hear about
 	awake        time.Duration // time since Start, less what was spent frozen
 	load         streak        // of a worker
+	smoothness   smoothness    // by awake
 	generation   uint64        // the last one given to any peer
 	serial       uint64        // the last one given to any link
 	oldestServer uint32        // as in RefuseServersBefore
