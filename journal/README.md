@@ -42,6 +42,10 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [The control group](control-group.md): placement that no step waits for.
 - [Shards](many-shards.md): how many a site has.
 - [Even leaders](even-leaders.md): after a failure, and on large sites.
+- [Leaders at the peak](leaders-at-the-peak.md): why they moved with no fault.
+- [A quicker detector](a-quicker-detector.md): when 15 ms of silence is enough.
+- [A takeover's accidents](a-takeovers-accidents.md): what filled the cores, what waited for others, and the barrier.
+- [Where the time goes](where-the-time-goes.md): a terminal's peak and failovers, beside their limits.
 - [Server rooms](rooms.md): losing a whole room, and no step.
 - [Peer links](peer-links.md): frames between servers, and how silence is found.
 - [Leases](lease-scheme.md): who may act for a subject, and for how long.

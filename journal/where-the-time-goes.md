@@ -1,0 +1,39 @@
+# Where the time goes
+
+## Questions for separate machines
+
+A terminal has 20 servers. As processes on one machine they share 32 cores and one disk with their load, so that run says only that the machine is full.
+
+1. At a terminal's peak of commitments, what do its servers spend their time on, and why are the last ones last?
+2. In a failover there, when have half, nine in ten and all of the shards passed each phase?
+3. How long do healthy machines go unheard? That bounds how soon a silent one can be suspected.
+
+Those need 20 machines of 4 cores, and two of 8 for the load.
+
+## A terminal, before the commitment's path was rebuilt
+
+The build had one flush and the host's split, and no flat records. Each figure is of one run, on virtual machines whose round trips take 2 to 3 ms and whose network is a tunnel that runs on their own cores.
+Shares of a machine are from `/proc` over 15 s, and phases from temporary traces. No answer was wrong.
+
+The peak is `tessel bench --action process --concurrency 36000 --subjects 100000 --duration 30s` from each of two machines. The other two columns are one run of `bench/failover --server`, with a least patience of 15 ms.
+
+| | Commitments at the peak | Steps at 50,000 a second | A server freezes, eight times: 11 shards |
+| --- | --- | --- | --- |
+| Measured | 277,000 a second, or 130 µs each in the servers | 12.3 ms | 93 ms away |
+| The limit | 4.3 million: the 60 cores that the tunnels leave, at [the bare model's](where-a-commitment-goes.md) 14 µs. Each disk would have to take 440 MB/s, which was not tried. | 5 ms: two round trips and a flush | 50 ms: 30 to [be sure](a-quicker-detector.md), six round trips and five flushes |
+| A typical request; the slowest 1% | 66 ms; 4 s | 12.3 ms; 25.6 ms | |
+| Half, nine in ten and the last | A server's mean save: 18, 21 and 43 ms | | In ms from the victim's last frame. Suspected: 22, 35, 35. Elected: 31, 42, 43. Leading: 42, 51, 54. Fenced: 49, 56, 59. A first step: 59, 67, 100. All callers answered: 93, 225, 320. |
+| Computing, of four cores | 1.36, and 0.44 in the kernel | 0.48, and 0.35 | Up to the first step, only round trips and flushes |
+| Sending | 0.95 in the tunnel, for 36 MB/s | 1.01, for 6 MB/s | |
+| On disk | Busy 52% of the time, with 100 MB/s and flushes of 1.9 ms | 63%, with 29 MB/s and 1.2 ms | |
+| Waiting | 1.10 idle, and 0.07 withheld by the host. Callers' requests were queued at the busiest server. | 1.90 idle, and 0.20 withheld. Of a save's 7.0 ms, 2.4 pass before its round begins. | |
+| Why the last were last | More work: one server led two shards, kept a third, and had 0.41 cores idle. Leaders also changed 33 times with no fault. | Stalls of 15 to 60 ms, of whole machines | Waiting for others: see below |
+
+Three such servers kept 70,000 commitments a second, so each of twenty keeps 0.59 of what each of three does.
+
+## What follows from it
+
+- **The servers are busy, so each must have less to do.** A commitment costs nine times the model's, and a third of that is applying.
+- **The tail is one server.** 24 shards on 20 servers give four of them twice the others' leading. A closed loop then queues at the worst, and the rest idle.
+- **Leaders moved needlessly at the peak.** See [leaders at the peak](leaders-at-the-peak.md).
+- **The two slow failovers and a rack's waited for others.** See [a takeover's accidents](a-takeovers-accidents.md).
