@@ -95,6 +95,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [New subjects](new-subjects.md): what the first step costs, and a look at messages and timers.
 - [A keyed commitment in two entries](keys-in-two-entries.md): releasing before the grant, and what proves that no call started.
 - [A cold host's pace](a-cold-hosts-pace.md): beginning at the limits that other hosts have learnt.
+- [Live keys](live-keys.md): what their rows cost, and why they got no table of their own.
 - [Claims in batches](claims-in-batches.md): what a chosen key costs, and what is left.
 - [Open commitments, written back](commitments-written-back.md): no rows until they are needed, and loads from memory.
 - [Folding commitments](commitments-fold.md): a fulfilled one is read from the journal.

@@ -147,6 +147,7 @@ func (k *Keeper) offerCut(ctx context.Context, w *keyWork, g shard.KeyGeneration
 	if err != nil {
 		return err
 	}
+	w.State().ExpectDigests(cut.Digests...)
 	w.cut = offer{files: slices.Concat(cut.Rows, cut.Digests), madeAt: k.Clock.Uptime(), keys: cut}
 	return nil
 }
@@ -164,7 +165,11 @@ func (k *Keeper) offerMerged(ctx context.Context, w *keyWork) error {
 		return err
 	}
 	w.merged = offer{files: []segment.Info{file.Info}, madeAt: k.Clock.Uptime(), from: from}
-	return k.folder.Keep(file)
+	if err := k.folder.Keep(file); err != nil {
+		return err
+	}
+	w.State().ExpectDigests(file.Info)
+	return nil
 }
 
 // enoughHave asks the shard's other replicas for an offer's files. Short of them all, it needs a majority of those that count.

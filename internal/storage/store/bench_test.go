@@ -208,3 +208,55 @@ func cpuTime(clock int32) time.Duration {
 	_ = unix.ClockGettime(clock, &now)
 	return time.Duration(now.Nano())
 }
+
+// BenchmarkSealingKeys gives one replica's time for each key, from its claim to its file. Half of each generation meets a checkpoint.
+func BenchmarkSealingKeys(b *testing.B) {
+	const batches, each = 128, 256
+	store := openBench(b, b.TempDir())
+	s, err := store.Shard(0)
+	require.NoError(b, err)
+	random, index := rand.New(rand.NewPCG(1, 1)), uint64(0)
+	apply := func(command *pb.Command) {
+		batch := st.Batch(0, 0, command)
+		if f := s.FindInMemory(batch.Commands[0]); f != nil {
+			batch.Findings = []*pb.Finding{f}
+		}
+		index++
+		_, err := s.Apply([]*pb.Batch{batch}, Mark{Index: index, Term: 1})
+		require.NoError(b, err)
+	}
+	step := func(step *pb.KeyStep) { apply(&pb.Command{Command: &pb.Command_KeyStep{KeyStep: step}}) }
+	cut := func() {
+		step(&pb.KeyStep{Step: &pb.KeyStep_Cut{Cut: &pb.KeyCut{Generation: s.KeyGenerations().Open, Id: index + 1}}})
+	}
+	cut()
+	step(&pb.KeyStep{Step: &pb.KeyStep_Shed{Shed: true}})
+	var buffer []byte
+	var claiming, saving, building time.Duration
+	timed := func(sum *time.Duration, work func()) {
+		began := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+		work()
+		*sum += cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - began
+	}
+	for b.Loop() {
+		for i := range batches {
+			claims := make([]shard.LoneClaim, each)
+			for j := range claims {
+				claims[j] = shard.LoneClaim{From: benchSubject(0, j), Key: fmt.Sprint(random.Uint64()), Commitment: fmt.Sprint("9e3779b97f4a7c15-", random.Uint64())}
+			}
+			if timed(&claiming, func() { apply(st.Claims(claims...)) }); i == batches/2 {
+				timed(&saving, func() { require.NoError(b, s.Flush()) })
+			}
+		}
+		cut()
+		timed(&building, func() {
+			files, err := s.BuildKeys(&buffer, unpaced, store.Segments().Keep)
+			require.NoError(b, err)
+			s.ExpectDigests(files.Digests...)
+			step(files.Seal())
+		})
+	}
+	for name, sum := range map[string]time.Duration{"claim": claiming, "checkpoint": saving, "seal": building} {
+		b.ReportMetric(float64(sum)/float64(b.N*batches*each), name+"-ns/key")
+	}
+}

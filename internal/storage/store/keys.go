@@ -54,7 +54,7 @@ func (s *Shard) BuildKeys(buffer *[]byte, pause func(bytes int) error, keep func
 	if !g.AwaitsSeal() {
 		return cut, cmp.Or(s.unpin(now, d, nil), ErrNoCut)
 	}
-	cut, stopped, err = s.buildKeys(now.over(d), now.keysSealed(), buffer, pause, keep)
+	cut, stopped, err = s.buildKeys(now.overWhole(d), now.keysSealed(), buffer, pause, keep)
 	cut.CutID = g.CutID
 	return cut, cmp.Or(s.unpin(now, d, err), stopped)
 }
@@ -123,6 +123,14 @@ func (s *Shard) RemakeDigests(ctx context.Context, lost segment.Info, pause func
 func (s *Shard) LoadKeyFilters() {
 	now := s.state.Load()
 	now.keys.LoadFilters(Near, s.store.Segments(), s.store.filterRoom()-now.runs.FilterBytes())
+}
+
+// ExpectDigests is segment.Keys.Expect, for files that this replica has made.
+func (s *Shard) ExpectDigests(files ...segment.Info) {
+	now := s.state.Load()
+	for _, info := range files {
+		now.keys.Expect(Near, s.store.Segments(), info, s.store.filterRoom()-now.runs.FilterBytes())
+	}
 }
 
 // FindInMemory returns the finding for a command of claims. It returns nil if that needs none, or one from the disk.

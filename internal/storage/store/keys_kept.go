@@ -65,7 +65,7 @@ func (s *Shard) fileKeys(last *state) (filed bool, _ error) {
 	d := s.store.diskOf(last)
 	for at := *last.unfiled; at.generations < last.generations.Sealed && cmp.Or(stopped, failed) == nil; {
 		var cut CutKeys
-		cut, stopped, failed = s.buildKeys(last.over(d), at, &buffer, func(int) error { return nil }, keep)
+		cut, stopped, failed = s.buildKeys(last.overWhole(d), at, &buffer, func(int) error { return nil }, keep)
 		at = keyMark{at.generations + 1, at.files + uint64(len(cut.Rows))}
 	}
 	if err := errors.Join(failed, d.close()); err != nil {

@@ -39,6 +39,9 @@ func (t *farTables) Nearby(work func()) {
 
 func (s *state) over(d *disk) shard.Reader { return s.active.Over(s.frozen.Over(d)) }
 
+// overWhole is over for a scan of a whole generation of keys.
+func (s *state) overWhole(d *disk) shard.Reader { return s.active.OverWhole(s.frozen.OverWhole(d)) }
+
 // wish is a reader's, for rows that the machine may not have written back.
 type wish struct {
 	pinned

@@ -55,7 +55,7 @@ func TestViewsOfStackedTablesMatchAMap(t *testing.T) {
 	for seed := range uint64(10) {
 		random, rows := rand.New(rand.NewPCG(seed, 0)), map[string]string{}
 		var below memtable.Reader = nothing{}
-		var moments []moment
+		var moments, wholes []moment
 		saved := map[string]string{}
 		for range 3 {
 			table := memtable.New(new(memtable.Pool))
@@ -77,6 +77,7 @@ func TestViewsOfStackedTablesMatchAMap(t *testing.T) {
 				}
 				moment{table.Live().Over(below), rows}.check(t, random)
 				moments = append(moments, moment{table.View().Over(below), maps.Clone(rows)})
+				wholes = append(wholes, moment{table.View().OverWhole(below), maps.Clone(rows)})
 				for range 5 {
 					moments[max(0, len(moments)-1-random.IntN(10))].check(t, random)
 				}
@@ -89,6 +90,9 @@ func TestViewsOfStackedTablesMatchAMap(t *testing.T) {
 				}
 			}
 			require.Equal(t, rows, saved, "a checkpoint would write other rows")
+		}
+		for _, m := range wholes {
+			m.check(t, random)
 		}
 	}
 }

@@ -2,10 +2,12 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/store/bloom"
@@ -17,6 +19,47 @@ type Keys struct {
 	// runs has the parts of each run of digests that is not replaced, the newest and smallest run first.
 	runs       [][]*digestFile
 	writtenOff map[Info]bool
+	// coming is shared with the keys of later lists.
+	coming *comingFiles
+}
+
+// mostComing bounds the files that are expected. Those of a cut or a merge that was given up are never taken.
+const mostComing = 8
+
+// comingFiles have their filters loaded, and are in no list yet. The newest is last.
+type comingFiles struct {
+	mu    sync.Mutex
+	files []*digestFile
+}
+
+func (c *comingFiles) add(f *digestFile) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.files) == mostComing {
+		c.files = slices.Delete(c.files, 0, 1)
+	}
+	c.files = append(c.files, f)
+}
+
+// take opens a file that was not expected.
+func (c *comingFiles) take(info Info) *digestFile {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := slices.IndexFunc(c.files, func(f *digestFile) bool { return f.Info == info })
+	if i < 0 {
+		return openDigests(info)
+	}
+	f := c.files[i]
+	c.files = slices.Delete(c.files, i, i+1)
+	return f
+}
+
+// Expect loads the filter of a file of digests that the log is about to name, if it fits. Until a filter is loaded, every claim reads the disk on each replica.
+func (k Keys) Expect(ctx context.Context, folder *Folder, info Info, room int64) {
+	f := openDigests(info)
+	if f.loadFilter(ctx, folder, room); k.coming != nil && f.filter.Load() != nil {
+		k.coming.add(f)
+	}
 }
 
 // In returns the keys of another list, with the filters that still serve.
@@ -25,13 +68,13 @@ func (k Keys) In(list List) Keys {
 	for _, f := range slices.Concat(k.runs...) {
 		known[f.Info] = f
 	}
-	next := Keys{list: list, writtenOff: k.writtenOff}
+	next := Keys{list: list, writtenOff: k.writtenOff, coming: cmp.Or(k.coming, new(comingFiles))}
 	for level := uint32(shard.DigestsLevel); list.merged(level) > 0; level++ {
 		for through := list.merged(level); through > list.merged(level+1); through -= spanAt(level) {
 			var run []*digestFile
 			for _, info := range list.After(level, through-spanAt(level), int(partsAt(level))) {
 				if known[info] == nil {
-					known[info] = openDigests(info)
+					known[info] = next.coming.take(info)
 				}
 				run = append(run, known[info])
 			}
@@ -70,25 +113,30 @@ func (k Keys) LoadFilters(ctx context.Context, folder *Folder, room int64) {
 			}
 			continue
 		}
-		if room < 0 {
-			continue
+		if room >= 0 {
+			room = f.loadFilter(ctx, folder, room)
 		}
-		// The folder acts on damage, and lookups do without the filter.
-		_ = folder.open(f.Info, func(from Source) error {
-			pages, err := f.countPages(ctx, from)
-			if err != nil {
-				return err
-			}
-			if room -= f.filterBytes(pages); room < 0 {
-				return nil
-			}
-			stored, err := f.read(ctx, from, make([]byte, f.filterBytes(pages)), pages)
-			if filter := bloom.Filter(stored); filter.IsWhole() {
-				f.filter.Store(bloom.Guard(filter))
-			}
-			return err
-		})
 	}
+}
+
+// loadFilter returns the room that is left, which is negative if the filter does not fit.
+func (f *digestFile) loadFilter(ctx context.Context, folder *Folder, room int64) int64 {
+	// The folder acts on damage, and lookups do without the filter.
+	_ = folder.open(f.Info, func(from Source) error {
+		pages, err := f.countPages(ctx, from)
+		if err != nil {
+			return err
+		}
+		if room -= f.filterBytes(pages); room < 0 {
+			return nil
+		}
+		stored, err := f.read(ctx, from, make([]byte, f.filterBytes(pages)), pages)
+		if filter := bloom.Filter(stored); filter.IsWhole() {
+			f.filter.Store(bloom.Guard(filter))
+		}
+		return err
+	})
+	return room
 }
 
 // KeysReader is [shard.SealedKeys]. Its only error is ErrUnavailable.
