@@ -118,6 +118,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 
 - [Overload](overload.md): what a site did when offered more than it could save.
 - [Commitments under overload](commitments-under-overload.md): why a busy server reads less, settles first, and leaves the surplus with its callers.
+- [A starved site](a-starved-site.md): a server takes what it has lately finished.
 - [Callers first](callers-first.md): pacing backlogs behind live requests.
 - [Callers' shares](callers-shares.md): a share of an inbox for each caller.
 - [Costly requests](costly-requests-for-many-subjects.md): a limit on like requests that run at once.
