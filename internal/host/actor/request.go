@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/lane"
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -73,7 +74,7 @@ func (a *Subject) admit(r *Request) {
 	if a.join(r) {
 		return
 	}
-	if r.send.Retry || r.send.Sequence == 0 {
+	if r.send.Retry || r.send.Sequence == 0 && !lane.IsNew(r.send) {
 		a.lookUp(r)
 	}
 	a.waiting.push(r)
