@@ -32,6 +32,8 @@ type openBlock struct {
 	// members are those of the present generation, of which the tables have stored bytes. earlier are the last generation's.
 	members, earlier []byte
 	stored           int
+	// queued says that a request with one of its ids may be in the inbox.
+	queued bool
 }
 
 func (b *openBlock) has(subject string, m ids.Member) bool {
@@ -110,9 +112,22 @@ func (rq *requestStore) joinsBlock(d *draft) bool {
 		members, earlier := rq.membersOf(h.subject, m)
 		b.of = ids.Member{Block: strings.Clone(m.Block), Era: strings.Clone(m.Era)}
 		b.members, b.earlier, b.stored = append(b.members, members...), earlier, len(members)
+		b.queued = h.MailItems > 0 && rq.mayHaveQueued(h, m)
 	}
 	return len(b.members) < ids.BlockIDs*memberBytes && findMember(b.members, m.Text) == nil && findMember(b.earlier, m.Text) == nil &&
-		(h.MailItems == 0 || rq.waiting(h, aboutRequest(id)) == nil) && (h.ParkedItems == 0 || rq.parkedRequest(h, id) == nil)
+		(!b.queued || rq.waiting(h, aboutRequest(id)) == nil) && (h.ParkedItems == 0 || rq.parkedRequest(h, id) == nil)
+}
+
+// mayHaveQueued looks through a short inbox, which spares each step of the block a lookup.
+func (v *view) mayHaveQueued(h *head, m ids.Member) (found bool) {
+	if h.LastSequence-h.InboxFloor > fewItems {
+		return true
+	}
+	v.inboxRows(h, h.InboxFloor, func(_, item []byte) bool {
+		found = bytes.Contains(item, []byte(m.Block))
+		return !found
+	})
+	return found
 }
 
 // addMember follows joinsBlock.
