@@ -22,14 +22,14 @@ func lineOf(b *budget, count int) (links []*account) {
 func settle(b *budget, latency func(out int) time.Duration) (least, most int) {
 	least = maxCredits
 	for review := range 400 {
-		for _, l := range b.line {
+		for _, l := range slices.Clone(b.line) {
 			for range l.granted {
 				b.spend(l)
 				b.measure(latency(b.out))
 			}
 		}
 		b.review()
-		for _, l := range b.line {
+		for _, l := range slices.Clone(b.line) {
 			for l.spent > 0 {
 				b.repay(l)
 			}
@@ -62,7 +62,7 @@ func TestLatencyThatIsNotTheStormsDoesNotStarveIt(t *testing.T) {
 	require.Equal(t, maxCredits, least)
 }
 
-func TestTheFirstInLineFinishFirstAndNoCreditLeaks(t *testing.T) {
+func TestTheFirstInLineGoFirstAndNoCreditLeaks(t *testing.T) {
 	b := newBudget()
 	b.limit = tractorCredits
 	links := lineOf(b, 3)
@@ -77,6 +77,24 @@ func TestTheFirstInLineFinishFirstAndNoCreditLeaks(t *testing.T) {
 	require.Equal(t, tractorCredits, links[2].granted)
 	b.leave(links[2])
 	require.Zero(t, b.out)
+}
+
+func TestAShortBacklogWaitsForNoLongOne(t *testing.T) {
+	b := newBudget()
+	links := lineOf(b, 10)
+	short, uploads := links[9], 0
+	for sent := 0; sent < 2*tractorCredits; {
+		for _, l := range links {
+			for l.granted > 0 {
+				b.spend(l)
+				b.repay(l)
+				if uploads++; l == short {
+					sent++
+				}
+				require.LessOrEqual(t, uploads, 2*tractorCredits*len(links)+minCredits)
+			}
+		}
+	}
 }
 
 func TestSlowTractorsAtTheFrontStarveNoOthers(t *testing.T) {
@@ -104,17 +122,22 @@ func TestSlowTractorsAtTheFrontStarveNoOthers(t *testing.T) {
 func syncTime(backlog uint64, latency func(review, out int) time.Duration) (took time.Duration, most int) {
 	b := newBudget()
 	b.calm = time.Millisecond
-	for _, l := range lineOf(b, 200) {
+	links := lineOf(b, 200)
+	for _, l := range links {
 		b.hear(l, backlog)
 	}
-	for review := 0; len(b.line) > 0; review++ {
+	for review := 0; len(b.line) > 0 && took < time.Hour; review++ {
 		for range 10 {
-			for _, l := range slices.Clone(b.line[:min(len(b.line), maxCredits)]) {
+			for _, l := range links {
 				for range l.granted {
 					b.spend(l)
-					b.repay(l)
 				}
-				b.want(l, l.backlog > 0)
+			}
+			for _, l := range links {
+				for range l.spent {
+					b.repay(l)
+					b.want(l, l.backlog > 0)
+				}
 			}
 		}
 		b.measure(latency(review, b.out))

@@ -33,11 +33,10 @@ func (b *budget) onSchedule() int {
 	p.uploads += (float64(p.repaid) - p.uploads) / paceWeight
 	p.credits += (float64(b.out) - p.credits) / paceWeight
 	p.repaid = 0
-	var ahead, needed float64
+	var needed float64
 	for _, a := range b.line {
 		a.age += uplink.Beat
-		ahead += float64(a.backlog) / uplink.CreditBytes
-		needed = max(needed, ahead*float64(uplink.Beat)/float64(max(syncAim-a.age, leastLeft)))
+		needed += float64(a.backlog) / uplink.CreditBytes * float64(uplink.Beat) / float64(max(syncAim-a.age, leastLeft))
 	}
 	if needed == 0 || p.uploads == 0 {
 		return minCredits
