@@ -25,6 +25,7 @@ type actionHandlers[S any] interface {
 	Name() string
 	handleSettled(*Decision, *S) error
 	handleOverdue(*Decision, *S) error
+	ignoresOutcome() bool
 	repeats() tesselv1.Repeat
 	reportWithin() time.Duration
 	keyWindow() time.Duration
@@ -159,7 +160,7 @@ func (a *ActionType[S, A]) Owe(d *Decision, payload A, options ...OweOption) str
 	for _, option := range options {
 		d.check(option(open.Promise))
 	}
-	d.out.Opens = append(d.out.Opens, open)
+	d.out.AddOpen(open)
 	return open.ID
 }
 
@@ -180,6 +181,8 @@ func (a *ActionType[S, A]) Decode(c *Commitment) (Owed[A], error) {
 		After: promise.After, NotBefore: timeOf(promise.EarliestStart), NotAfter: timeOf(promise.LatestStart),
 	}, err
 }
+
+func (a *ActionType[S, A]) ignoresOutcome() bool { return a.settled == nil }
 
 func (a *ActionType[S, A]) handleSettled(d *Decision, state *S) error {
 	if a.settled == nil {

@@ -33,7 +33,8 @@ func (e *EventType[E]) Name() string { return e.schema.name() }
 // returns, so the handler's own state does not change.
 func (e *EventType[E]) Record(d *Decision, event E) {
 	if data, ok := encodeOwn(d, e.schema, event); ok {
-		d.out.Events = append(d.out.Events, &tesselv1.Event{Type: e.Name(), Version: e.schema.version, Data: data})
+		stored := d.out.AddEvent()
+		stored.Type, stored.Version, stored.Data = e.Name(), e.schema.version, data
 	}
 }
 

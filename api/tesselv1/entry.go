@@ -2,14 +2,23 @@ package tesselv1
 
 // Receipt is the answer to the request that a saved entry handled.
 func (e *Entry) Receipt() *Receipt {
-	receipt := &Receipt{Status: Status_SAVED, Position: e.Position, Epoch: e.Epoch, Data: e.Request.GetData()}
+	both := new(struct {
+		receipt Receipt
+		first   [1]string
+	})
+	receipt := &both.receipt
+	receipt.Status, receipt.Position, receipt.Epoch, receipt.Data = Status_SAVED, e.Position, e.Epoch, e.Request.GetData()
 	if refused := e.Request.GetRefusal(); refused != nil {
 		receipt.Status, receipt.Refusal = Status_REFUSED, refused
 	}
 	for _, change := range e.Commitments {
-		if change.GetOpen() != nil {
-			receipt.Commitments = append(receipt.Commitments, change.Id)
+		if change.GetOpen() == nil {
+			continue
 		}
+		if receipt.Commitments == nil {
+			receipt.Commitments = both.first[:0]
+		}
+		receipt.Commitments = append(receipt.Commitments, change.Id)
 	}
 	return receipt
 }

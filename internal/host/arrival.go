@@ -69,7 +69,7 @@ func (t *runner) admitSome(batch *arrival, first, count int, s *scratch) {
 		ids[i] = hashmap.OfString(send.Subject)
 	}
 	t.subjects.expect(ids[:count])
-	requests, onHost := make([]actor.Request, count), t.host.queued.Load()
+	onHost := t.host.queued.Load()
 	var added int64
 	for i, send := range sends {
 		a, refused := t.subjects.at(ids[i]), (*tesselv1.Refusal)(nil)
@@ -82,8 +82,9 @@ func (t *runner) admitSome(batch *arrival, first, count int, s *scratch) {
 		if refused == nil {
 			weight := int64(len(send.Data) + requestWeight)
 			if refused = t.makeRoom(a, send, weight, batch.placed, onHost+added); refused == nil {
-				requests[i].Init(send, batch.replyTo, first+i, weight, batch.at)
-				a.AddRequest(&requests[i])
+				r := t.spares.NewRequest()
+				r.Init(send, batch.replyTo, first+i, weight, batch.at)
+				a.AddRequest(r)
 				added += weight
 			}
 		}

@@ -128,9 +128,6 @@ func (t *runner) acknowledgeSteps(steps []waiter, results []*pb.Result, s *scrat
 	for _, w := range steps {
 		w.step.Prefetch()
 	}
-	for _, w := range steps {
-		w.step.PrefetchChange()
-	}
 	var claimed [acknowledgedAtOnce]*resident
 	var endings [acknowledgedAtOnce]actor.Ending
 	count := 0
@@ -157,6 +154,7 @@ func (t *runner) acknowledgeSteps(steps []waiter, results []*pb.Result, s *scrat
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.spares.Trade(&s.Scratch)
 	for i, a := range claimed[:count] {
 		t.endClaim(a, endings[i], s)
 	}

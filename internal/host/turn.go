@@ -38,6 +38,7 @@ func (t *runner) runTurn(a *resident, s *scratch) {
 		a.cutShort.Store(false)
 	}
 	t.spares.BeginTurn(&a.Subject)
+	t.spares.Trade(&s.Scratch)
 	if t.closed {
 		t.remove(a)
 		t.mu.Unlock()

@@ -16,6 +16,9 @@ import (
 // since it was measured is measured again, in rounds that take one part in weighShare of one core at most.
 const weighEvery, weighShare = time.Second, 4
 
+// While the cores are full, up to mostSkipped rounds in a row are left out. A state that is slow to build is still measured at once.
+const mostSkipped = 3
+
 // The memory of weighedAtOnce states is fetched together.
 const weighedAtOnce = 32
 
@@ -31,7 +34,11 @@ type weigher struct {
 
 func (h *Host) weighChanged() {
 	w := &weigher{host: h, worker: newWorker()}
-	for syncx.Sleep(h.Ctx, weighEvery) {
+	for skipped := 0; syncx.Sleep(h.Ctx, weighEvery); skipped++ {
+		if skipped < mostSkipped && h.Cores.Read.Full() {
+			continue
+		}
+		skipped = -1
 		w.round++
 		for _, t := range h.runners {
 			w.weighAll(t, &changedSubjects{weigher: w, runner: t, ids: t.takeUnweighed()}, nil)

@@ -2,6 +2,7 @@ package commitment
 
 import (
 	"fmt"
+	"sync"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -20,8 +21,16 @@ type Holder interface {
 	Format() uint32
 }
 
-// changeOf allocates a change together with its sort.
-func changeOf[Sort any](id string, sort Sort) (*Change, *Sort) {
+// These keep the changes that every commitment has, each with its sort.
+var spareOpens, spareGrants, spareReleases, spareSettlements sync.Pool
+
+// changeOf takes a spare change, or allocates one together with its sort.
+func changeOf[Sort any](spares *sync.Pool, id string, sort Sort) (*Change, *Sort) {
+	if change, found := spares.Get().(*Change); found {
+		spare := any(change.Change).(*Sort)
+		*change, *spare = Change{Id: id}, sort
+		return change, spare
+	}
 	both := &struct {
 		change Change
 		sort   Sort
@@ -30,16 +39,30 @@ func changeOf[Sort any](id string, sort Sort) (*Change, *Sort) {
 	return &both.change, &both.sort
 }
 
+// Recycle takes back a change that nothing refers to any more. What it points to is left alone.
+func Recycle(change *Change) {
+	switch change.Change.(type) {
+	case *tesselv1.CommitmentChange_Open:
+		spareOpens.Put(change)
+	case *tesselv1.CommitmentChange_KeyGranted:
+		spareGrants.Put(change)
+	case *tesselv1.CommitmentChange_Release:
+		spareReleases.Put(change)
+	case *tesselv1.CommitmentChange_Settle:
+		spareSettlements.Put(change)
+	}
+}
+
 // Promise opens a commitment.
 func Promise(id string, promise *tesselv1.Promise) *Change {
-	change, sort := changeOf(id, tesselv1.CommitmentChange_Open{Open: promise})
+	change, sort := changeOf(&spareOpens, id, tesselv1.CommitmentChange_Open{Open: promise})
 	change.Change = sort
 	return change
 }
 
 // GrantKey records that the site has granted a chosen key.
 func GrantKey(id string) *Change {
-	change, sort := changeOf(id, tesselv1.CommitmentChange_KeyGranted{KeyGranted: true})
+	change, sort := changeOf(&spareGrants, id, tesselv1.CommitmentChange_KeyGranted{KeyGranted: true})
 	change.Change = sort
 	return change
 }
@@ -55,7 +78,7 @@ func Setback(id, failure string, notBefore *timestamppb.Timestamp) *Change {
 }
 
 func settling(id string, s *tesselv1.Settlement) *Change {
-	change, sort := changeOf(id, tesselv1.CommitmentChange_Settle{Settle: s})
+	change, sort := changeOf(&spareSettlements, id, tesselv1.CommitmentChange_Settle{Settle: s})
 	change.Change = sort
 	return change
 }
@@ -100,7 +123,7 @@ func Start(c *tesselv1.Commitment, admits func(*tesselv1.Commitment) bool) *Chan
 }
 
 func releasing(id string) *Change {
-	change, sort := changeOf(id, tesselv1.CommitmentChange_Release{Release: true})
+	change, sort := changeOf(&spareReleases, id, tesselv1.CommitmentChange_Release{Release: true})
 	change.Change = sort
 	return change
 }

@@ -27,7 +27,7 @@ type State interface {
 	// is. If it refuses, the host ignores all of out but its flags.
 	Decide(in *Input, out *Output) *tesselv1.Refusal
 	// Apply folds in one event of the entry at position. It may keep event.Data,
-	// but must not change it.
+	// though not the event, and must change neither.
 	Apply(position uint64, event *tesselv1.Event) error
 	Snapshot() (version uint32, data []byte, err error)
 }
@@ -86,6 +86,37 @@ type Output struct {
 	Undecided bool
 	// Tampered says that a handler has changed the state. The decision stands, and the state must be built again.
 	Tampered bool
+	// Room may be nil.
+	Room *Room
+}
+
+// Room is memory that a host lends to one handler, until its step is encoded. The usual decision then allocates no lists and no event.
+type Room struct {
+	events [2]tesselv1.Event
+	listed [2]*tesselv1.Event
+	opens  [2]Open
+}
+
+// AddEvent adds an empty event to the decision.
+func (o *Output) AddEvent() (event *tesselv1.Event) {
+	if r, n := o.Room, len(o.Events); r != nil && n < len(r.events) {
+		r.events[n] = tesselv1.Event{}
+		if event = &r.events[n]; o.Events == nil {
+			o.Events = r.listed[:0]
+		}
+	} else {
+		event = new(tesselv1.Event)
+	}
+	o.Events = append(o.Events, event)
+	return event
+}
+
+// AddOpen adds a commitment to the decision.
+func (o *Output) AddOpen(open Open) {
+	if o.Opens == nil && o.Room != nil {
+		o.Opens = o.Room.opens[:0]
+	}
+	o.Opens = append(o.Opens, open)
 }
 
 // Open is a new commitment.
@@ -148,6 +179,8 @@ type Hosted struct {
 	CallsAtOnce int
 	// Limits has what the application says of its actions' calls.
 	Limits map[string]Limits
+	// IgnoresOutcome reports whether an action has no outcome handler, so that Decide would do nothing with its end. It may be nil.
+	IgnoresOutcome func(action string) bool
 	// Internal has the commands that only timers and messages may send, with their aliases.
 	Internal []string
 	// Systems has what is declared of the outside system of each action.

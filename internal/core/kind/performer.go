@@ -16,17 +16,27 @@ func KeySpelling(p Performer) uint32 {
 	return 0
 }
 
-type leaseKey struct{}
+// LeaseKey is the key under which a Do's context has its Lease.
+type LeaseKey struct{}
+
+// Lease says whether an action may still start.
+type Lease interface {
+	Check(context.Context) error
+}
+
+type leaseFunc func(context.Context) error
+
+func (f leaseFunc) Check(ctx context.Context) error { return f(ctx) }
 
 // WithLease returns the context for a Do, in which CheckLease calls check.
 func WithLease(ctx context.Context, check func(context.Context) error) context.Context {
-	return context.WithValue(ctx, leaseKey{}, check)
+	return context.WithValue(ctx, LeaseKey{}, leaseFunc(check))
 }
 
 // CheckLease returns nil if the action that was given ctx may still start, or if no host gave it.
 func CheckLease(ctx context.Context) error {
-	if check, ok := ctx.Value(leaseKey{}).(func(context.Context) error); ok {
-		return check(ctx)
+	if lease, ok := ctx.Value(LeaseKey{}).(Lease); ok {
+		return lease.Check(ctx)
 	}
 	return nil
 }

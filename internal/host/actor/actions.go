@@ -74,3 +74,6 @@ func (a *Subject) forgetAllTries() {
 func without[T comparable](list []T, item T) []T {
 	return slices.DeleteFunc(list, func(other T) bool { return other == item })
 }
+
+// IgnoresOutcome implements decide.Host.
+func (a *Subject) IgnoresOutcome(action string) bool { return a.Kind.IgnoresOutcome(action) }

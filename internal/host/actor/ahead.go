@@ -75,23 +75,15 @@ func (at *attempt) Prefetch(depth int) {
 // Prefetch fetches what a step needs to be acknowledged.
 func (f *InFlight) Prefetch() {
 	prefetch.Value(f.work)
-	prefetch.Value(f.request)
 	prefetch.Value(f.receipt)
-	if len(f.changes) > 0 {
-		prefetch.Value(&f.changes[0])
-	}
+	prefetch.Value(f.request)
 	if at := cmp.Or(f.releases.first, f.outcomes.first); at != nil {
-		prefetch.Value(at)
+		prefetch.Value(&at.Call)
+		prefetch.Value(&at.next)
+	}
+	if len(f.changes) > 0 {
+		prefetch.Text(f.changes[0].id)
+		prefetch.Value(f.changes[0].settled)
 	}
 	f.view.Prefetch(0)
-}
-
-// PrefetchChange comes after Prefetch, and fetches what its first commitment's caller is told.
-func (f *InFlight) PrefetchChange() {
-	if len(f.changes) > 0 {
-		prefetch.Value(f.changes[0])
-	}
-	if at := f.outcomes.first; at != nil {
-		prefetch.Value(at.report)
-	}
 }

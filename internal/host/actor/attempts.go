@@ -19,7 +19,7 @@ type attempt struct {
 	grant          *Grant
 	// wakes is as in a request, for its outcome.
 	wakes  uint32
-	report *calls.Report
+	report calls.Report
 	// step records its outcome.
 	step InFlight
 }

@@ -156,7 +156,9 @@ func (a *Subject) evidenceIn(c *tesselv1.Commitment, result *kind.Result) eviden
 		return foundEnded{asked, ending}
 	}
 	if calls.Accepts(c, *result) {
-		return foundAtWork{asked, a.shard.Calls.Report(c, *result).GetAccepted()}
+		var report calls.Report
+		a.shard.Calls.FillReport(&report, c, *result)
+		return foundAtWork{asked, report.GetAccepted()}
 	}
 	return nil
 }

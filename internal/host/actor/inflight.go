@@ -24,7 +24,8 @@ type InFlight struct {
 	request *Request
 	// outcomes are the attempts whose ends it records, and releases those that it allows.
 	outcomes, releases attemptList
-	changes            []*tesselv1.CommitmentChange
+	changes            []change
+	oneChange          [1]change
 	finding            *finding
 	// grant is one that it records.
 	grant *Grant
@@ -37,15 +38,41 @@ type InFlight struct {
 	nextMailed *InFlight
 
 	// These are what it needs of its entry. receipt is nil if that answers no request.
-	position, epoch, run        uint64
-	bytes                       int32
-	endsEpoch, endsEcho, vetoed bool
+	position, epoch, run                       uint64
+	bytes                                      int32
+	endsEpoch, endsEcho, vetoed, handlerFailed bool
 	// These are as in decide.Draft.
 	worthSparing decide.Handler
 	cancels      []string
 	// answers says that it takes a message.
 	answers bool
 	receipt *tesselv1.Receipt
+}
+
+// change is what a step keeps of its changes to one commitment, since its draft reuses them.
+type change struct {
+	id string
+	// number is as in decide.NumberOf. It is set with opened or settled, of which one at most is.
+	number  uint64
+	opened  *tesselv1.Promise
+	settled *tesselv1.Settlement
+}
+
+func (f *InFlight) keep(changes []*tesselv1.CommitmentChange) {
+	f.changes = f.oneChange[:0]
+	for i, c := range changes {
+		kept := change{id: c.Id, opened: c.GetOpen(), settled: c.GetSettle()}
+		if f.handlerFailed = f.handlerFailed || c.HandlerFailure != ""; kept.opened != nil || kept.settled != nil {
+			kept.number = decide.NumberOf(c.Id)
+		} else if i > 0 && changes[i-1].Id == c.Id || i+1 < len(changes) && changes[i+1].Id == c.Id && changes[i+1].GetSettle() != nil {
+			continue
+		}
+		f.changes = append(f.changes, kept)
+	}
+}
+
+func (f *InFlight) changesCommitment(id string) bool {
+	return slices.ContainsFunc(f.changes, func(c change) bool { return c.id == id })
 }
 
 // inFlightList is a subject's steps in flight, in the order of their steps.
@@ -112,6 +139,9 @@ func (a *Subject) draftStep(cause any) *InFlight {
 	f := inFlightFor(cause)
 	f.work, f.view, f.cause, a.scratch.drafted = a.work, a.view, cause, f
 	a.startDraft()
+	if len(a.refusals) == 0 {
+		return f
+	}
 	if refused, found := a.refusals[cause]; found {
 		a.draft.Skip(refused.lost)
 		a.draft.BarRetirement(refused.cannotRetire)
@@ -129,7 +159,7 @@ func (a *Subject) draftStep(cause any) *InFlight {
 // propose seals the draft and submits it.
 func (a *Subject) propose(f *InFlight) { a.proposeFrom(nil, f) }
 
-// proposeFrom is takeOff for a request that may have a place among like ones.
+// proposeFrom is propose for a request that may have a place among like ones.
 func (a *Subject) proposeFrom(place *permit.Place, f *InFlight) {
 	a.endDeciding()
 	a.draft.Seal()
@@ -147,9 +177,10 @@ func (a *Subject) proposeFrom(place *permit.Place, f *InFlight) {
 
 func (a *Subject) submit(f *InFlight, step *decide.Step) {
 	entry := &step.Entry
-	f.changes, f.endsEcho, a.scratch.drafted = entry.Commitments, entry.EndsEcho != nil, nil
+	f.keep(entry.Commitments)
+	f.endsEcho, a.scratch.drafted = entry.EndsEcho != nil, nil
 	f.worthSparing, f.cancels = a.draft.WorthSparing(), a.draft.Cancels()
-	a.noteChanges(f)
+	a.noteChanges(f, entry.Commitments)
 	a.dropQuestions(f)
 	f.position, f.epoch, f.run, f.bytes, f.endsEpoch = entry.Position, entry.Epoch, entry.Run, int32(len(step.Raw)), entry.HandOver != nil || entry.Retires != nil
 	// A refusal from the inbox may only clear the copy of a request that ran on a tractor, so repeats must ask for the first result.
@@ -188,12 +219,15 @@ func (a *Subject) acknowledge() {
 			return
 		}
 		f := a.inFlight.pop()
+		var spent any
 		if result.Verdict == pb.Verdict_ACCEPTED {
+			spent = f.cause
 			a.accepted(f, result)
 		} else {
 			a.rejected(f, result)
 		}
 		*f = InFlight{} // Its record may live on, and have another step.
+		a.scratch.recycle(spent)
 	}
 	if a.broken {
 		a.broken = false
@@ -217,7 +251,7 @@ func (a *Subject) accepted(f *InFlight, result *pb.Result) {
 	}
 	a.countSettling(&a.scratch.Counts.Settling, f.changes)
 	a.releasesSaved(f, result)
-	if a.shard.Policy.Provisional && slices.ContainsFunc(f.changes, func(c *tesselv1.CommitmentChange) bool { return c.HandlerFailure != "" }) {
+	if a.shard.Policy.Provisional && f.handlerFailed {
 		a.tasksDue = true // So that stepCatchUp sees it.
 	}
 	if f.endsEpoch {

@@ -35,6 +35,6 @@ func (a *Subject) checkInvariants(how Ending) {
 		holds(at.saved && !at.Claimed(), "a call that is ready has a saved release, and has not started")
 	}
 	for at := a.ended.first; at != nil; at = at.next {
-		holds(at.saved && at.report != nil && at.Claimed(), "a call that has ended has its report, and cannot start")
+		holds(at.saved && at.report.Outcome != nil && at.Claimed(), "a call that has ended has its report, and cannot start")
 	}
 }

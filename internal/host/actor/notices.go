@@ -4,14 +4,11 @@ import "github.com/tessel-freight/tessel/api/tesselv1"
 
 // noticeSaved takes an accepted step, before its request is answered.
 func (a *Subject) noticeSaved(f *InFlight) {
-	for _, change := range f.changes {
-		switch c := change.Change.(type) {
-		case *tesselv1.CommitmentChange_Open:
-			if r := f.request; r != nil && (r.awaits || !r.repeats.empty()) {
-				a.notice(Notice{Commitment: change.Id, Opened: true})
-			}
-		case *tesselv1.CommitmentChange_Settle:
-			a.notice(Notice{Commitment: change.Id, Settlement: c.Settle})
+	for _, c := range f.changes {
+		if r := f.request; c.opened != nil && r != nil && (r.awaits || !r.repeats.empty()) {
+			a.notice(Notice{Commitment: c.id, Opened: true})
+		} else if c.settled != nil {
+			a.notice(Notice{Commitment: c.id, Settlement: c.settled})
 		}
 	}
 }
@@ -27,9 +24,9 @@ func (a *Subject) giveUpOwed() {
 }
 
 // giveUpChanged is for a step that was refused, of which a late copy may yet be saved, or whose view is gone.
-func (a *Subject) giveUpChanged(changes []*tesselv1.CommitmentChange) {
-	for _, change := range changes {
-		a.notice(Notice{Commitment: change.Id})
+func (a *Subject) giveUpChanged(changes []change) {
+	for _, c := range changes {
+		a.notice(Notice{Commitment: c.id})
 	}
 }
 

@@ -1,8 +1,6 @@
 package actor
 
 import (
-	"slices"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -23,7 +21,7 @@ func (a *Subject) mayStrandMail(f *InFlight, entry *tesselv1.Entry) bool {
 }
 
 func (a *Subject) followedMail(f *InFlight) bool {
-	return a.putOff[f.cause] == notSubmitted && (f.cause != taskCause{} || slices.ContainsFunc(f.changes, func(c *tesselv1.CommitmentChange) bool { return c.Id == a.putOffTask }))
+	return a.putOff[f.cause] == notSubmitted && (f.cause != taskCause{} || f.changesCommitment(a.putOffTask))
 }
 
 // submitIfNoMail asks the shard, since a wake may be late or lost.
@@ -43,7 +41,7 @@ func (a *Subject) notePutOff(f *InFlight, result *pb.Result) bool {
 		a.putOff = map[any]*pb.Result{}
 	}
 	if a.putOff[f.cause] = result; f.cause == (taskCause{}) && len(f.changes) > 0 {
-		a.putOffTask = f.changes[0].Id
+		a.putOffTask = f.changes[0].id
 	}
 	return true
 }

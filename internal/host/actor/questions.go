@@ -1,8 +1,6 @@
 package actor
 
 import (
-	"slices"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
@@ -49,7 +47,7 @@ func (a *Subject) ask(id string) bool {
 // changing reports whether a step in flight may change a commitment.
 func (a *Subject) changing(id string) bool {
 	for f := a.inFlight.first; f != nil; f = f.next {
-		if f.endsEcho || slices.ContainsFunc(f.changes, func(change *tesselv1.CommitmentChange) bool { return change.Id == id }) {
+		if f.endsEcho || f.changesCommitment(id) {
 			return true
 		}
 	}
@@ -62,6 +60,6 @@ func (a *Subject) dropQuestions(f *InFlight) {
 		a.asked = nil
 	}
 	for _, change := range f.changes {
-		delete(a.asked, change.Id)
+		delete(a.asked, change.id)
 	}
 }

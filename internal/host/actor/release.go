@@ -45,7 +45,7 @@ func (a *Subject) MayRelease(c *tesselv1.Commitment) bool {
 	}
 	call, taken := a.seats.Take(action.CallPool, a.mailbox, c, a.failed[c.Id].count)
 	if taken {
-		at := new(attempt)
+		at := a.scratch.newAttempt()
 		at.Shard, at.Owner, at.Ticket, at.Action, at.Permit = a.shard.Calls, a.mailbox, at, action, call
 		a.scratch.drafted.releases.push(at)
 		a.scratch.Counts.Attempts++
@@ -62,8 +62,8 @@ func (a *Subject) noteReleases(f *InFlight, released []*tesselv1.Commitment) {
 }
 
 // noteChanges acts on what a step that is about to be submitted does to commitments.
-func (a *Subject) noteChanges(f *InFlight) {
-	for _, change := range f.changes {
+func (a *Subject) noteChanges(f *InFlight, changes []*tesselv1.CommitmentChange) {
+	for _, change := range changes {
 		switch change.Change.(type) {
 		case *tesselv1.CommitmentChange_Doubt:
 			r := a.retries[change.Id]
@@ -220,7 +220,8 @@ func (a *Subject) end(at *attempt, result kind.Result) {
 // its release lasts, and by a report after it.
 func (a *Subject) record(at *attempt, result kind.Result) {
 	a.drop(at)
-	at.report, at.wakes = a.shard.Calls.Report(at.Commitment, result), a.wakes
+	at.wakes = a.wakes
+	a.shard.Calls.FillReport(&at.report, at.Commitment, result)
 	if at.report.NotBefore = at.notBefore; at.report.GetUnstarted() {
 		at.report.Failure = at.failure
 	}

@@ -204,8 +204,10 @@ func (a *Subject) requeue() { a.waiting.prepend(a.redo.take()) }
 // a request that has no answer, goes on by itself.
 func (a *Subject) finish(r *Request, receipt *tesselv1.Receipt) {
 	a.byID.remove(r)
-	a.forgetRefusals(r)
-	delete(a.putOff, r)
+	if len(a.refusals)+len(a.putOff) > 0 {
+		a.forgetRefusals(r)
+		delete(a.putOff, r)
+	}
 	a.answer(r, receipt)
 	for repeat := r.repeats.pop(); repeat != nil; repeat = r.repeats.pop() {
 		if receipt != nil && repeat.digest == r.digest {
@@ -230,7 +232,6 @@ func (a *Subject) answer(r *Request, receipt *tesselv1.Receipt) {
 	} else {
 		a.scratch.Replies.Add(r.replyTo, int(r.index), receipt)
 	}
-	// Requests are allocated side by side, so one that waits for long would keep what its neighbours point to.
 	r.send, r.replyTo, r.known = nil, nil, nil
 }
 

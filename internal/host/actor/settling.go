@@ -25,20 +25,18 @@ type Settling struct {
 type Turnover [2]int64
 
 // countSettling notes a saved step's changes in t. A commitment that joins a target's backlog is no work for this site yet, and is left out.
-func (a *Subject) countSettling(t *Turnover, changes []*tesselv1.CommitmentChange) {
+func (a *Subject) countSettling(t *Turnover, changes []change) {
 	s := &a.shard.Settling
-	for _, change := range changes {
-		if promise := change.GetOpen(); promise != nil {
-			if number := numberOf(change.Id); a.joinsBacklog(promise) {
-				aged, _ := slices.BinarySearch(a.backlogged, s.marks[1].Load())
-				a.backlogged = append(a.backlogged[aged:], number)
-			} else {
-				s.count(t, number, 1)
-			}
-		} else if change.GetSettle() != nil {
-			number := numberOf(change.Id)
-			if _, leftOut := slices.BinarySearch(a.backlogged, number); !leftOut {
-				s.count(t, number, -1)
+	for _, c := range changes {
+		switch {
+		case c.opened != nil && a.joinsBacklog(c.opened):
+			aged, _ := slices.BinarySearch(a.backlogged, s.marks[1].Load())
+			a.backlogged = append(a.backlogged[aged:], c.number)
+		case c.opened != nil:
+			s.count(t, c.number, 1)
+		case c.settled != nil:
+			if _, leftOut := slices.BinarySearch(a.backlogged, c.number); !leftOut {
+				s.count(t, c.number, -1)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,11 +16,13 @@ func TestSettlingAnOldCommitmentMakesNoRoomForANewOne(t *testing.T) {
 	a := &Subject{shard: &Shard{Host: h}, Kind: new(kinds.Kind), work: new(work)}
 	save := func(change *commitment.Change) {
 		var counted Turnover
-		a.countSettling(&counted, []*commitment.Change{change})
+		var step InFlight
+		step.keep([]*commitment.Change{change})
+		a.countSettling(&counted, step.changes)
 		h.Settling.Add(counted)
 	}
 	open := func() string {
-		id := commitment.WithOrigin(a.NewID(77), "yard/box/1", 5)
+		id := commitment.WithOrigin(fmt.Sprint("77-", a.NewNumber()), "yard/box/1", 5)
 		save(commitment.Promise(id, new(tesselv1.Promise)))
 		return id
 	}

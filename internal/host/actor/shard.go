@@ -86,7 +86,8 @@ type Scratch struct {
 	// slowFor is how long the turn's slow steps have taken.
 	slowFor time.Duration
 	// room is where the next commands are encoded. They are answered in order, so none keeps much more alive.
-	room []byte
+	room     []byte
+	recycled recycled
 }
 
 // roomBytes is how much memory is taken for commands at once.

@@ -1,10 +1,6 @@
 package actor
 
 import (
-	"encoding/binary"
-	"encoding/hex"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -132,23 +128,8 @@ func (a *Subject) Format() uint32 { return a.shard.Format() }
 // OnTractor implements decide.Host.
 func (a *Subject) OnTractor() bool { return a.onBoard() }
 
-// NewID implements decide.Host. One counter serves every run, since the first
-// run has the same id in every shard.
-func (a *Subject) NewID(run uint64) string {
-	var number [8]byte
-	binary.BigEndian.PutUint64(number[:], run)
-	id := append(hex.AppendEncode(make([]byte, 0, 40), number[:]), '-')
-	return string(strconv.AppendUint(id, a.shard.Settling.last.Add(1), 10))
-}
-
-// numberOf returns the counter in an id that NewID began.
-func numberOf(id string) (number uint64) {
-	_, rest, _ := strings.Cut(id, "-")
-	for i := 0; i < len(rest) && '0' <= rest[i] && rest[i] <= '9'; i++ {
-		number = 10*number + uint64(rest[i]-'0')
-	}
-	return number
-}
+// NewNumber implements decide.Host.
+func (a *Subject) NewNumber() uint64 { return a.shard.Settling.last.Add(1) }
 
 // SiteTime implements decide.Host.
 func (a *Subject) SiteTime(own time.Time) time.Time { return a.shard.Policy.AtSite(own) }

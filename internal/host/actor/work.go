@@ -73,7 +73,15 @@ type spares[T any] []*T
 
 func (s *spares[T]) give(spare *T) { *s = append(*s, spare) }
 
+// take also starts to fetch one that will soon be taken, which another core gave back.
 func (s *spares[T]) take() *T {
+	if soon := len(*s) - 5; soon >= 0 {
+		prefetch.Value((*s)[soon])
+	}
+	return s.takeWarm()
+}
+
+func (s *spares[T]) takeWarm() *T {
 	last := len(*s) - 1
 	if last < 0 {
 		return new(T)
@@ -85,25 +93,23 @@ func (s *spares[T]) take() *T {
 
 // Spares has the parts that subjects have given back. One lock guards it, and the mail of all subjects that use it.
 type Spares struct {
-	work    spares[work]
-	pending spares[pending]
+	work     spares[work]
+	pending  spares[pending]
+	requests spares[Request]
+	attempts spares[attempt]
 }
 
 // Engage readies a subject for mail, and for a turn.
 func (s *Spares) Engage(a *Subject) {
-	if a.work != nil {
-		return
+	if a.work == nil {
+		a.work = s.work.take()
 	}
-	if soon := len(s.work) - 5; soon >= 0 {
-		prefetch.Value(s.work[soon]) // Another core gave it back.
-	}
-	a.work = s.work.take()
 }
 
 // BeginTurn comes before each. The subjects with nothing pending so take turns with the same few parts.
 func (s *Spares) BeginTurn(a *Subject) {
 	if a.pending == nil {
-		a.pending = s.pending.take()
+		a.pending = s.pending.takeWarm()
 	}
 }
 

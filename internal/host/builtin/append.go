@@ -26,8 +26,9 @@ func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 	case in.Settled != nil, in.Overdue != nil:
 		return nil
 	case in.Command == appendProto:
-		// A request's bytes never change, so the events may point into them.
-		err = request.UnmarshalVTUnsafe(in.Data)
+		room := callRooms.Get().(*callRoom)
+		defer callRooms.Put(room)
+		err = parse(request, in.Data, out, room)
 	case in.Command == appendJSON:
 		parsed := new(tesselv1.Append) // Only this one escapes to the heap.
 		request, err = parsed, apijson.Unmarshal(in.Data, parsed)
@@ -63,7 +64,7 @@ func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Ou
 		if call.AfterPrevious {
 			promise.After = out.Opens[len(out.Opens)-1].ID
 		}
-		out.Opens = append(out.Opens, kind.Open{ID: in.NewID(), Promise: promise})
+		out.AddOpen(kind.Open{ID: in.NewID(), Promise: promise})
 	}
 	count := s.events + uint64(len(request.Events))
 	if in.Command == appendProto {

@@ -54,7 +54,7 @@ type logKind struct {
 }
 
 func (l *logKind) Hosted() kind.Hosted {
-	return kind.Hosted{Systems: maps.Clone(l.systems), Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, Show: show}
+	return kind.Hosted{Systems: maps.Clone(l.systems), Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, Show: show, IgnoresOutcome: func(string) bool { return true }}
 }
 
 func (*logKind) Name() string { return subject.LogKind }

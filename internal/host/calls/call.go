@@ -78,8 +78,11 @@ type Call struct {
 	// releaseTook is how long its release took to save.
 	releaseTook time.Duration
 	// kept is nil unless the host keeps releases.
-	kept    *kept
-	keyWait keyWait
+	kept        *kept
+	keyWait     keyWait
+	performance executor.Performance
+	// reusable says that its performer has ended it, and has lost the way to it.
+	reusable bool
 }
 
 // kept is a tractor's part of a call.
@@ -146,6 +149,20 @@ func (at *Call) Again(retryAfter time.Duration) bool {
 	return true
 }
 
+// Reusable reports whether nothing outside its subject can refer to a call any more. If so its memory may be zeroed, and given to Reuse.
+func (at *Call) Reusable() (_ Bound, is bool) {
+	return Bound{at.performance.Call, at.performance.Excused}, at.reusable && !at.keyWait.expired
+}
+
+// Bound is a call's methods as functions, which cost allocations to make.
+type Bound struct {
+	do      func(context.Context, *tesselv1.Commitment) kind.Result
+	excused func() bool
+}
+
+// Reuse takes what Reusable gave for the same memory.
+func (at *Call) Reuse(b Bound) { at.performance.Call, at.performance.Excused = b.do, b.excused }
+
 // Start makes the calls of one host's saved releases, each as soon as it may. It does not wait.
 func Start(calls []*Call) {
 	if calls[0].kept == nil {
@@ -194,8 +211,14 @@ func (at *Call) makeCall(probe *crashguard.CallProbe) {
 	}
 	s := at.Shard
 	s.Actions.Add(1)
-	leased := kind.WithLease(s.Ctx, at.checkLease)
-	at.Permit.Do(leased, executor.Performance{Commitment: at.Commitment, Call: at.do, Excused: at.lapsed.Load}, func(result kind.Result) {
+	if at.performance.Call == nil {
+		at.performance.Call, at.performance.Excused = at.do, at.lapsed.Load
+	}
+	ctx := &leased{Context: s.Ctx, call: at}
+	at.performance.Commitment = at.Commitment
+	at.Permit.Do(ctx, at.performance, func(result kind.Result) {
+		ended := result.Ending == kind.Done || result.Ending == kind.Failed
+		at.reusable = ended && at.kept == nil && ctx.detach()
 		probe.End(true)
 		at.keepWait(result.RetryAfter)
 		s.Actions.Add(-1)

@@ -20,8 +20,10 @@ type keyWaits struct {
 type keyWait struct {
 	// begun belongs to its subject, and the rest to the list.
 	begun, listed bool
-	older, newer  *Call
-	until         time.Duration
+	// expired says that a KeyOverdue was sent.
+	expired      bool
+	older, newer *Call
+	until        time.Duration
 }
 
 // AwaitKey follows Saved for an early release. Its owner gets KeyOverdue, unless StopAwaitingKey comes soon.
@@ -86,6 +88,7 @@ func (s *Shard) expireKeyWaits() {
 	waits, now := &s.keyWaits, s.Clock.Uptime()
 	waits.mu.Lock()
 	for waits.oldest != nil && waits.oldest.keyWait.until <= now {
+		waits.oldest.keyWait.expired = true
 		overdue = append(overdue, waits.oldest)
 		waits.remove(waits.oldest)
 	}

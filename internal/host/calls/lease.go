@@ -3,10 +3,12 @@ package calls
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host/base"
@@ -190,3 +192,33 @@ func (at *Call) awaitStart(ctx context.Context) (holds bool, denied *pb.Result) 
 	}
 	return false, nil
 }
+
+// leased is a Do's context. A performer may keep it for longer than its call's memory lasts.
+type leased struct {
+	context.Context
+	call *Call
+	// checks counts those under way, and is negative once the call is out of reach.
+	checks atomic.Int64
+}
+
+// Value implements context.Context.
+func (l *leased) Value(key any) any {
+	if key == (kind.LeaseKey{}) {
+		return l
+	}
+	return l.Context.Value(key)
+}
+
+var errEnded = errors.New("the action has ended")
+
+// Check implements kind.Lease.
+func (l *leased) Check(ctx context.Context) error {
+	defer l.checks.Add(-1)
+	if l.checks.Add(1) < 0 {
+		return errEnded
+	}
+	return l.call.checkLease(ctx)
+}
+
+// detach reports false if a check is under way.
+func (l *leased) detach() bool { return l.checks.CompareAndSwap(0, math.MinInt64) }

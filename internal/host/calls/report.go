@@ -12,10 +12,7 @@ import (
 
 // Settlement is what a result proves, or nil.
 func (s *Shard) Settlement(result kind.Result, basis tesselv1.Basis) *tesselv1.Settlement {
-	return s.settlementIn(new(tesselv1.Settlement), result, basis)
-}
-
-func (s *Shard) settlementIn(into *tesselv1.Settlement, result kind.Result, basis tesselv1.Basis) *tesselv1.Settlement {
+	into := new(tesselv1.Settlement)
 	into.Basis, into.By, into.Reason, into.Data = basis, s.Self.Name, result.Reason, result.Data
 	switch result.Ending {
 	case kind.Done:
@@ -35,15 +32,13 @@ func (s *Shard) settlementIn(into *tesselv1.Settlement, result kind.Result, basi
 // Report has room for its usual outcome.
 type Report struct {
 	tesselv1.Report
-	settled    tesselv1.Report_Settled
-	settlement tesselv1.Settlement
+	settled tesselv1.Report_Settled
 }
 
-// Report says what became of a release.
-func (s *Shard) Report(c *tesselv1.Commitment, result kind.Result) *Report {
-	report := new(Report)
+// FillReport says what became of a release.
+func (s *Shard) FillReport(report *Report, c *tesselv1.Commitment, result kind.Result) {
 	report.Commitment, report.Release = c.Id, c.Release
-	switch report.settled.Settled = s.settlementIn(&report.settlement, result, tesselv1.Basis_REPORT); {
+	switch report.settled.Settled = s.Settlement(result, tesselv1.Basis_REPORT); {
 	case report.settled.Settled != nil:
 		report.Outcome = &report.settled
 	case result.Ending == kind.NotSent:
@@ -55,7 +50,6 @@ func (s *Shard) Report(c *tesselv1.Commitment, result kind.Result) *Report {
 	default:
 		report.Outcome = &tesselv1.Report_Unknown{Unknown: refusal.Clip(cmp.Or(result.Reason, "the action's outcome is unknown"))}
 	}
-	return report
 }
 
 // Accepts reports whether a call or a check has found the outside system at work. That needs a release whose token it was given.

@@ -1,7 +1,11 @@
 package decide
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -18,8 +22,10 @@ const usualEntryBytes = 4 << 10
 // Host is what deciding needs from the host that runs the subject.
 type Host interface {
 	commitment.Holder
-	// NewID returns the id for a run's new commitment. A handler that was given up may still call it.
-	NewID(run uint64) string
+	// NewNumber numbers a new commitment. A handler that was given up may still call it.
+	NewNumber() uint64
+	// IgnoresOutcome reports whether an action has no outcome handler.
+	IgnoresOutcome(action string) bool
 	// MayRelease reports whether a waiting commitment's action can start at
 	// once, or as soon as its key is granted. If it can, the step releases it.
 	MayRelease(c *tesselv1.Commitment) bool
@@ -58,7 +64,7 @@ type Host interface {
 }
 
 // Step is a decided entry, with the parts of it that every step has. Its draft reuses
-// that memory, so what must outlast the next Start is copied. The entry's lists may be kept.
+// that memory, with its events and its changes, so what must outlast the next Start is copied.
 type Step struct {
 	Entry tesselv1.Entry
 	// Raw is the encoded entry.
@@ -84,6 +90,9 @@ type Draft struct {
 	calls *Calls
 	// room is where entries of a usual size are encoded.
 	room []byte
+	// lent is for a step's first handler, and settled for a commitment that no handler is given.
+	lent    kind.Room
+	settled tesselv1.Commitment
 }
 
 // making is the part of a draft that each step begins anew.
@@ -119,6 +128,11 @@ type making struct {
 	// These are room for the lists of a step with one commitment.
 	oneReleasable [1]string
 	oneReleased   [1]*tesselv1.Commitment
+	twoChanges    [2]*tesselv1.CommitmentChange
+	// opened is the commitment that the step opened last.
+	opened *opened
+	// handlers counts those that have been tried.
+	handlers int
 }
 
 // CountCalls must come before Start.
@@ -128,6 +142,9 @@ func (d *Draft) CountCalls(calls *Calls) { d.calls = calls }
 func (d *Draft) Start(view *View, host Host, now time.Time) {
 	if d.newID == nil {
 		d.newID, d.room = d.makeID, make([]byte, usualEntryBytes)
+	}
+	for _, change := range d.step.Entry.Commitments {
+		commitment.Recycle(change)
 	}
 	d.making = making{}
 	d.view, d.host, d.now = view, host, now
@@ -148,8 +165,21 @@ func (d *Draft) Undate(moment *tesselv1.Uptime) {
 	}
 }
 
+// makeID needs only one counter for all runs, since the first run has the same id in every shard.
 func (d *Draft) makeID() string {
-	return commitment.WithOrigin(d.host.NewID(d.step.Entry.Run), d.view.subject, d.step.Entry.Position)
+	var run [8]byte
+	binary.BigEndian.PutUint64(run[:], d.step.Entry.Run)
+	unique := strconv.AppendUint(append(hex.AppendEncode(make([]byte, 0, 40), run[:]), '-'), d.host.NewNumber(), 10)
+	return commitment.WithOrigin(string(unique), d.view.subject, d.step.Entry.Position)
+}
+
+// NumberOf returns the number in the id of a commitment that a draft has opened.
+func NumberOf(id string) (number uint64) {
+	_, rest, _ := strings.Cut(id, "-")
+	for i := 0; i < len(rest) && '0' <= rest[i] && rest[i] <= '9'; i++ {
+		number = 10*number + uint64(rest[i]-'0')
+	}
+	return number
 }
 
 // Step is the step that was last started.
@@ -200,18 +230,44 @@ func (d *Draft) change(change *tesselv1.CommitmentChange) *tesselv1.Commitment {
 	return d.changeFrom(before, change)
 }
 
-func (d *Draft) changeFrom(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) *tesselv1.Commitment {
+// opened is a new commitment, with room for the release that usually comes with it.
+type opened struct {
+	commitment tesselv1.Commitment
+	release    commitment.Room
+}
+
+func (d *Draft) changeFrom(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) (c *tesselv1.Commitment) {
+	switch d.list(change); {
+	case change.GetOpen() != nil:
+		d.opened = new(opened)
+		c = d.applyTo(&d.opened.commitment, nil, change)
+	case change.GetRelease() && d.opened != nil && before == &d.opened.commitment:
+		// Nobody has it as it was opened, so it needs no copy.
+		return d.applyTo(before, &d.opened.release, change)
+	default:
+		c = commitment.Fold(before, d.view.subject, change, &d.step.Entry)
+	}
+	d.view.owed.put(c)
+	return c
+}
+
+// settleUnseen is changeFrom for a settlement that no handler is told of. The commitment lasts until the next such one.
+func (d *Draft) settleUnseen(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) *tesselv1.Commitment {
+	d.list(change)
+	commitment.CopyRecord(&commitment.Record{Commitment: &d.settled}, &commitment.Record{Commitment: before})
+	d.view.owed.put(d.applyTo(&d.settled, nil, change))
+	return &d.settled
+}
+
+func (d *Draft) list(change *tesselv1.CommitmentChange) {
 	entry := &d.step.Entry
 	if entry.Commitments == nil {
-		entry.Commitments = make([]*tesselv1.CommitmentChange, 0, 2) // An opening usually comes with a release.
+		entry.Commitments = d.twoChanges[:0]
 	}
 	entry.Commitments = append(entry.Commitments, change)
-	if change.GetRelease() && before.OpenedAt == entry.Position {
-		// Nobody has it as it was opened, so it needs no copy.
-		commitment.Apply(&commitment.Record{Commitment: before}, nil, d.view.subject, change, entry)
-		return before
-	}
-	c := commitment.Fold(before, d.view.subject, change, entry)
-	d.view.owed.put(c)
+}
+
+func (d *Draft) applyTo(c *tesselv1.Commitment, room *commitment.Room, change *tesselv1.CommitmentChange) *tesselv1.Commitment {
+	commitment.Apply(&commitment.Record{Commitment: c}, room, d.view.subject, change, &d.step.Entry)
 	return c
 }

@@ -56,6 +56,10 @@ func (d *Draft) record(r Request) *tesselv1.Handled {
 // notify makes a change to a commitment, and tells the subject that it is settled or else overdue.
 // If the handler fails the change stands, and says so. The shard then asks for it to run again.
 func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) {
+	if change.GetSettle() != nil && !before.OverduePutOff && d.view.owed.terms.followers == 0 && d.host.IgnoresOutcome(before.Promise.GetAction()) {
+		d.echo(shard.EchoOf(d.settleUnseen(before, change), change))
+		return
+	}
 	c := d.changeFrom(before, change)
 	if change.GetSettle() != nil {
 		d.tellFollowers(c)
@@ -129,6 +133,9 @@ func (d *Draft) failed(refused *tesselv1.Refusal, own bool) bool {
 func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 	d.in.Subject, d.in.Position, d.in.Now, d.in.NewID = d.view.subject, d.view.position, d.now, d.newID
 	d.in.OnBoard, d.in.TimeInDoubt, d.out = d.host.Self().IsTractor(), d.undated != nil, kind.Output{}
+	if d.handlers++; d.handlers == 1 {
+		d.out.Room = &d.lent
+	}
 	if d.decidesRequest() && d.host.Internal(d.in.Command) {
 		return refusal.New(refusal.Forbidden, "command %q is only for timers and for messages from other subjects", d.in.Command), true, nil
 	}

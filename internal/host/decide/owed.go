@@ -14,6 +14,8 @@ const fewOwed = 8
 type owed struct {
 	// list is in order of opening, with nil for some that are settled.
 	list []*tesselv1.Commitment
+	// one is room for a short list.
+	one [1]*tesselv1.Commitment
 	// places is nil while the list is short.
 	places       map[string]int
 	count, bytes int
@@ -52,6 +54,11 @@ func (o *owed) put(c *tesselv1.Commitment) {
 		}
 		o.list[place] = c
 	default:
+		if o.list == nil {
+			o.list = o.one[:0]
+		} else if len(o.list) == len(o.one) && &o.list[0] == &o.one[0] {
+			o.list, o.one[0] = []*tesselv1.Commitment{o.one[0], nil}[:1], nil
+		}
 		o.list, o.count, o.bytes = append(o.list, c), o.count+1, o.bytes+c.Promise.SizeVT()
 		o.terms.add(c.Promise, 1)
 		if o.places != nil {

@@ -145,9 +145,6 @@ func (v *View) Prefetch(depth int) {
 		prefetch.Value(v)
 	} else if v != nil {
 		prefetch.Held(v.state)
-		if len(v.owed.list) > 0 {
-			prefetch.Value(&v.owed.list[0])
-		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,8 @@ type Seat struct {
 	// full means that a commitment waits for one of the subject's own calls to end.
 	full   bool
 	newest uint64
+	// withdrawn means that a call was freed before it had ended, and so may still be on its way to Start or Begin.
+	withdrawn bool
 }
 
 type seatKey struct {
@@ -91,7 +94,8 @@ func (s *Seats) find(key seatKey, w Waiter) *Seat {
 	if seat != nil {
 		return seat
 	}
-	seat = &Seat{key: key, at: key.pool.enter(key.name), waiter: w}
+	seat = spareSeats.Get().(*Seat)
+	seat.key, seat.at, seat.waiter = key, key.pool.enter(key.name), w
 	switch {
 	case s.one == nil:
 		s.one = seat
@@ -113,7 +117,14 @@ func (s *Seats) leaveIfIdle(seat *Seat) {
 	} else if delete(s.more, seat.key); len(s.more) == 0 {
 		s.more = nil
 	}
+	if !seat.withdrawn {
+		*seat = Seat{}
+		spareSeats.Put(seat)
+	}
 }
+
+// spareSeats has those that were left. No queue, offer or call under way refers to one.
+var spareSeats = sync.Pool{New: func() any { return new(Seat) }}
 
 // Take gives a slot to a commitment that is due, and has failed so often on this host. Otherwise the subject will get an
 // offer, or a Free that tells it to ask again.
@@ -212,6 +223,7 @@ func (s *Seats) Order(due []*tesselv1.Commitment, failures func(*tesselv1.Commit
 func (s *Seats) Free(c *Call) (askAgain bool) {
 	seat, d := c.seat, c.seat.at
 	if !c.Ended() {
+		seat.withdrawn = true
 		d.lock()
 		d.give(c)
 		d.breaker.forgo(c)

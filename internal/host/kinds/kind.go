@@ -32,15 +32,16 @@ type Kind struct {
 	// Lineage is nil for a kind that no build can change.
 	Lineage *Lineage
 
-	show func([]byte) []byte
-	away func() bool
+	ignoresOutcome func(action string) bool
+	show           func([]byte) []byte
+	away           func() bool
 }
 
 // New gives each of a kind's actions its pools of calls and checks. mayCall may be nil.
 func New(hosted kind.Hosted, e *executor.Executor, mayCall func() error, provisional bool) *Kind {
 	k := &Kind{
 		Kind: hosted.Kind, Apart: hosted.Trouble != nil, ForReaders: hosted.ForReaders, CopiesState: hosted.CopiesState, Trouble: hosted.Trouble,
-		Code: hosted.Code, Internal: hosted.Internal, Actions: map[string]*Action{}, Lineage: newLineage(hosted, provisional), show: hosted.Show, away: hosted.Away,
+		Code: hosted.Code, Internal: hosted.Internal, Actions: map[string]*Action{}, Lineage: newLineage(hosted, provisional), ignoresOutcome: hosted.IgnoresOutcome, show: hosted.Show, away: hosted.Away,
 	}
 	if k.ForReaders == nil {
 		k.ForReaders = hosted.Kind
@@ -63,6 +64,11 @@ func New(hosted kind.Hosted, e *executor.Executor, mayCall func() error, provisi
 	}
 	k.warnOfUnknownSystems(e.Log)
 	return k
+}
+
+// IgnoresOutcome is as in kind.Hosted.
+func (k *Kind) IgnoresOutcome(action string) bool {
+	return k.ignoresOutcome != nil && k.ignoresOutcome(action)
 }
 
 // IsAway reports whether the kind's process is being started again. k may be nil.
