@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/inplace"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host/base"
@@ -36,6 +37,19 @@ type followed struct {
 	hash    chain.Hash
 }
 
+// followedStep is room for one that is decoded in place.
+type followedStep struct {
+	*pb.Step
+	entry *tesselv1.Entry
+	hash  chain.Hash
+	id    hashmap.Print
+	// standby is nil if the subject had none when it was looked for.
+	standby *Standby
+
+	stepRoom  inplace.Step
+	entryRoom inplace.Entry
+}
+
 // follower keeps a host's standbys up to date, on one goroutine.
 type follower struct {
 	set      *Set
@@ -51,11 +65,7 @@ type follower struct {
 	creditedAt, catchesUpUntil time.Time
 
 	// The rest belongs to the goroutine.
-	steps   [fetchedAtOnce]pb.Step
-	hashes  [fetchedAtOnce]chain.Hash
-	command pb.Command
-	asStep  pb.Command_Step
-	entry   tesselv1.Entry
+	steps [fetchedAtOnce]followedStep
 	// now is the uptime at which the pass began, and following is how long all kinds' steps may take.
 	now, following time.Duration
 	// freeFor is how much of the pass no kind is charged for. The replay of a start is no sign of a costly one.
@@ -133,52 +143,54 @@ func (f *follower) lap() time.Duration {
 	return f.charged - before
 }
 
-// followSome follows as many steps as are fetched together, or those up to a snapshot or a retirement, and returns the commands that are left.
+// followSome follows as many of other runs' steps as are fetched together, or those up to another sort of command, and returns the commands that are left.
 func (f *follower) followSome(t *Shard, commands []followed) []followed {
-	ids := make([]hashmap.Print, 0, fetchedAtOnce)
-	var save *pb.SaveSnapshot
-	var retire *pb.Retire
-	for ; len(commands) > 0 && len(ids) < fetchedAtOnce && save == nil && retire == nil; commands = commands[1:] {
+	steps, own := f.steps[:0], t.Run.Load()
+	var other []byte
+	for ; len(commands) > 0 && len(steps) < fetchedAtOnce && other == nil; commands = commands[1:] {
 		if len(commands) > commandsAhead {
 			prefetch.Bytes(commands[commandsAhead].command)
 		}
-		step := &f.steps[len(ids)]
-		f.hashes[len(ids)] = commands[0].hash
-		f.asStep.Step, f.command.Command, *step = step, &f.asStep, pb.Step{}
-		if f.command.UnmarshalVTUnsafe(commands[0].command) != nil {
-			continue
-		}
-		if save, retire = f.command.GetSnapshot(), f.command.GetRetire(); f.command.GetStep() == step {
-			ids = append(ids, hashmap.OfString(step.Subject))
+		next := &f.steps[len(steps)]
+		if next.Step = next.stepRoom.Decode(commands[0].command); next.Step == nil {
+			other = commands[0].command
+		} else if entry, err := next.entryRoom.Decode(next.Entry); err == nil && (entry.Run != own || entry.Retires != nil) {
+			next.entry, next.hash, next.id = entry, commands[0].hash, hashmap.OfString(next.Subject)
+			steps = f.steps[:len(steps)+1]
 		}
 	}
-	t.expect(ids)
-	for i, id := range ids {
-		f.followStep(t, id, &f.steps[i], f.hashes[i])
+	t.expect(steps)
+	for i := range steps {
+		f.followStep(t, &steps[i])
 	}
-	if save != nil {
-		t.followSnapshot(save)
-	}
-	if retire != nil && !retire.DryRun {
-		t.forgetRetired(retire.Subject)
+	if other != nil {
+		t.followOther(other)
 	}
 	return commands
 }
 
-func (f *follower) followStep(t *Shard, id hashmap.Print, step *pb.Step, hash chain.Hash) {
-	switch {
-	case pb.DecodeRecorded(&f.entry, step.Entry) != nil:
-		return
-	case f.entry.Retires != nil:
-		t.forgetRetired(step.Subject)
-		return
-	case f.entry.Run == t.Run.Load():
+func (t *Shard) followOther(encoded []byte) {
+	var command pb.Command
+	if command.UnmarshalVTUnsafe(encoded) != nil {
 		return
 	}
-	s, exists := t.claim(id)
-	if !exists {
-		if k := f.set.kindOf(step.Subject); k != nil {
-			s = t.beginStandby(k, step)
+	if save := command.GetSnapshot(); save != nil {
+		t.followSnapshot(save)
+	} else if retire := command.GetRetire(); retire != nil && !retire.DryRun {
+		t.forgetRetired(retire.Subject)
+	}
+}
+
+func (f *follower) followStep(t *Shard, step *followedStep) {
+	s, entry := step.standby, step.entry
+	if step.standby = nil; entry.Retires != nil {
+		t.forgetRetired(step.Subject)
+		return
+	}
+	if s == nil || !s.claim() {
+		var exists bool
+		if s, exists = t.claim(step.id); !exists {
+			s = t.beginStandby(step.Step)
 		}
 	}
 	if s == nil {
@@ -192,10 +204,15 @@ func (f *follower) followStep(t *Shard, id hashmap.Print, step *pb.Step, hash ch
 		f.lap()
 	case s.View != nil && s.kind.Lineage.Outdated(s.View.Provenance):
 		s.View = nil
-	case s.View == nil && f.entry.Position == 1, s.View != nil && s.View.EndsAt(step.PreviousHash):
-		f.named(s, func() { s.follow(t, &f.entry, len(step.Entry), hash) })
+	case len(entry.Events) == 0 && s.View != nil && s.View.EndsAt(step.PreviousHash):
+		// A settlement only moves the tip, and runs none of the kind's code.
+		if s.View.Follow(entry, step.hash) == nil {
+			s.Tail.Add(entry, len(step.Entry))
+		}
+	case s.View == nil && entry.Position == 1, s.View != nil && s.View.EndsAt(step.PreviousHash):
+		f.named(s, func() { s.follow(t, entry, len(step.Entry), step.hash) })
 		f.charge(s.kind, f.lap())
-	case s.View != nil && s.View.Position() >= f.entry.Position, allowed.warming <= 0:
+	case s.View != nil && s.View.Position() >= entry.Position, allowed.warming <= 0:
 	default:
 		// The busier a subject is, the sooner one of its steps finds time to spare.
 		f.named(s, func() { f.warm(t, s) })
@@ -204,7 +221,11 @@ func (f *follower) followStep(t *Shard, id hashmap.Print, step *pb.Step, hash ch
 }
 
 // beginStandby returns a new one, claimed, or nil. It has a view if this host had the subject just before the step, which needs no more room.
-func (t *Shard) beginStandby(k *followedKind, step *pb.Step) *Standby {
+func (t *Shard) beginStandby(step *pb.Step) *Standby {
+	k := t.set.kindOf(step.Subject)
+	if k == nil {
+		return nil
+	}
 	view, tail := t.awake.Surrender(step.Subject, step.PreviousHash)
 	if view == nil && !t.set.hasRoomFor(k) || t.guard.Blamed(step.Subject) {
 		return nil

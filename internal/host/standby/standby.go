@@ -141,23 +141,37 @@ func (t *Shard) takeUnweighed() (changed []*Standby) {
 	return changed
 }
 
-// expect starts to fetch the standbys of up to fetchedAtOnce subjects.
-func (t *Shard) expect(ids []hashmap.Print) {
-	found := make([]*Standby, 0, fetchedAtOnce)
+// expect finds the standbys of up to fetchedAtOnce steps, and starts to fetch what each step will touch.
+// It holds the lock, so that no load meets its brief claims.
+func (t *Shard) expect(steps []followedStep) {
 	t.mu.Lock()
-	for _, id := range ids {
-		t.all.Expect(id)
+	defer t.mu.Unlock()
+	for i := range steps {
+		t.all.Expect(steps[i].id)
 	}
-	for _, id := range ids {
-		if kept := t.all.Get(id); kept != nil {
-			found = append(found, *kept)
+	for i := range steps {
+		if kept := t.all.Get(steps[i].id); kept != nil {
+			steps[i].standby = *kept
+			prefetch.Value(*kept)
 		}
 	}
-	t.mu.Unlock()
-	t.prefetch(found)
+	for depth := range 2 {
+		for i := range steps {
+			if kept := steps[i].standby; kept != nil && (depth == 0 || len(steps[i].entry.Events) > 0) {
+				kept.prefetchView(depth)
+			}
+		}
+	}
 }
 
-// prefetch holds the lock, so that no load meets its brief claims.
+func (s *Standby) prefetchView(depth int) {
+	if s.claim() {
+		s.View.Prefetch(depth)
+		s.claimed.Store(false)
+	}
+}
+
+// prefetch is expect for standbys that are about to be weighed.
 func (t *Shard) prefetch(some []*Standby) {
 	for _, kept := range some {
 		prefetch.Value(kept)
@@ -166,10 +180,7 @@ func (t *Shard) prefetch(some []*Standby) {
 	defer t.mu.Unlock()
 	for depth := range 2 {
 		for _, kept := range some {
-			if kept.claim() {
-				kept.View.Prefetch(depth)
-				kept.claimed.Store(false)
-			}
+			kept.prefetchView(depth)
 		}
 	}
 }
