@@ -103,6 +103,5 @@ func (k *Kind[S]) Unbound() Hosted {
 			aliases[name] = action.Name()
 		}
 	}
-	ignores := func(action string) bool { return k.actions[action] != nil && k.actions[action].ignoresOutcome() }
-	return Hosted{IgnoresOutcome: ignores, Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Aliases: aliases, Repeats: repeats, ReportWithin: within, Systems: systems, Internal: k.internal, Show: k.show, Maker: kind.Executable(), SameState: k.sameState}
+	return Hosted{Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Aliases: aliases, Repeats: repeats, ReportWithin: within, Systems: systems, Internal: k.internal, Show: k.show, Maker: kind.Executable(), SameState: k.sameState}
 }

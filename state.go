@@ -21,6 +21,11 @@ type untypedKind[S any] struct{ *Kind[S] }
 
 func (k untypedKind[S]) New() kind.State { return &state[S]{kind: k.Kind} }
 
+// IgnoresOutcome implements kind.IgnoresOutcomes.
+func (k untypedKind[S]) IgnoresOutcome(action string) bool {
+	return k.actions[action] != nil && k.actions[action].ignoresOutcome()
+}
+
 // ExactSince leaves out versions that could lose part of a state, or build it in the host's time zone.
 func (untypedKind[S]) ExactSince() uint32 { return version.ExactSnapshots }
 

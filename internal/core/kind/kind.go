@@ -20,6 +20,11 @@ type Kind interface {
 	ExactSince() uint32
 }
 
+// IgnoresOutcomes is a Kind that can say which actions have no outcome handler. Decide is then not told of their ends.
+type IgnoresOutcomes interface {
+	IgnoresOutcome(action string) bool
+}
+
 // State is one subject's state. A host calls it from one goroutine at a time,
 // and recovers its panics.
 type State interface {
@@ -179,8 +184,6 @@ type Hosted struct {
 	CallsAtOnce int
 	// Limits has what the application says of its actions' calls.
 	Limits map[string]Limits
-	// IgnoresOutcome reports whether an action has no outcome handler, so that Decide would do nothing with its end. It may be nil.
-	IgnoresOutcome func(action string) bool
 	// Internal has the commands that only timers and messages may send, with their aliases.
 	Internal []string
 	// Systems has what is declared of the outside system of each action.

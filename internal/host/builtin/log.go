@@ -54,12 +54,15 @@ type logKind struct {
 }
 
 func (l *logKind) Hosted() kind.Hosted {
-	return kind.Hosted{Systems: maps.Clone(l.systems), Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, Show: show, IgnoresOutcome: func(string) bool { return true }}
+	return kind.Hosted{Systems: maps.Clone(l.systems), Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, Show: show}
 }
 
 func (*logKind) Name() string { return subject.LogKind }
 
 func (l *logKind) New() kind.State { return &logState{kind: l} }
+
+// IgnoresOutcome implements kind.IgnoresOutcomes.
+func (*logKind) IgnoresOutcome(string) bool { return true }
 
 func (*logKind) ExactSince() uint32 { return 1 }
 

@@ -32,17 +32,18 @@ type Kind struct {
 	// Lineage is nil for a kind that no build can change.
 	Lineage *Lineage
 
-	ignoresOutcome func(action string) bool
-	show           func([]byte) []byte
-	away           func() bool
+	ignores kind.IgnoresOutcomes
+	show    func([]byte) []byte
+	away    func() bool
 }
 
 // New gives each of a kind's actions its pools of calls and checks. mayCall may be nil.
 func New(hosted kind.Hosted, e *executor.Executor, mayCall func() error, provisional bool) *Kind {
 	k := &Kind{
 		Kind: hosted.Kind, Apart: hosted.Trouble != nil, ForReaders: hosted.ForReaders, CopiesState: hosted.CopiesState, Trouble: hosted.Trouble,
-		Code: hosted.Code, Internal: hosted.Internal, Actions: map[string]*Action{}, Lineage: newLineage(hosted, provisional), ignoresOutcome: hosted.IgnoresOutcome, show: hosted.Show, away: hosted.Away,
+		Code: hosted.Code, Internal: hosted.Internal, Actions: map[string]*Action{}, Lineage: newLineage(hosted, provisional), show: hosted.Show, away: hosted.Away,
 	}
+	k.ignores, _ = hosted.Kind.(kind.IgnoresOutcomes)
 	if k.ForReaders == nil {
 		k.ForReaders = hosted.Kind
 	}
@@ -66,9 +67,9 @@ func New(hosted kind.Hosted, e *executor.Executor, mayCall func() error, provisi
 	return k
 }
 
-// IgnoresOutcome is as in kind.Hosted.
+// IgnoresOutcome is false unless the kind is a kind.IgnoresOutcomes.
 func (k *Kind) IgnoresOutcome(action string) bool {
-	return k.ignoresOutcome != nil && k.ignoresOutcome(action)
+	return k.ignores != nil && k.ignores.IgnoresOutcome(action)
 }
 
 // IsAway reports whether the kind's process is being started again. k may be nil.
