@@ -21,24 +21,32 @@ var callRooms = sync.Pool{New: func() any { return new(callRoom) }}
 
 // parse is UnmarshalVTUnsafe, but makes no garbage for a usual request. Its bytes never change, so the events may point into them.
 func parse(request *tesselv1.Append, data []byte, out *kind.Output, room *callRoom) (err error) {
-	for len(data) > 0 && err == nil {
-		number, sort, tagSize := protowire.ConsumeTag(data)
-		if tagSize < 0 || sort != protowire.BytesType {
-			break
-		}
-		field, size := protowire.ConsumeBytes(data[tagSize:])
-		if size >= 0 && number == eventsField {
+	for err == nil {
+		number, field, rest := cutMessage(data)
+		switch {
+		case number == eventsField:
 			err = out.AddEvent().UnmarshalVTUnsafe(field)
-		} else if size >= 0 && number == commitmentsField && request.Commitments == nil {
+		case number == commitmentsField && request.Commitments == nil:
 			room.call, room.listed[0] = tesselv1.Call{}, &room.call
 			request.Commitments, err = room.listed[:], room.call.UnmarshalVTUnsafe(field)
-		} else {
-			break
+		default:
+			request.Events = out.Events
+			return request.UnmarshalVTUnsafe(data)
 		}
-		data = data[tagSize+size:]
+		data = rest
 	}
-	if request.Events = out.Events; err != nil {
-		return err
+	return err
+}
+
+// cutMessage gives the number 0 unless data begins with a whole field that has a length.
+func cutMessage(data []byte) (_ protowire.Number, field, rest []byte) {
+	number, sort, tagSize := protowire.ConsumeTag(data)
+	if tagSize < 0 || sort != protowire.BytesType {
+		return 0, nil, nil
 	}
-	return request.UnmarshalVTUnsafe(data)
+	field, size := protowire.ConsumeBytes(data[tagSize:])
+	if size < 0 {
+		return 0, nil, nil
+	}
+	return number, field, data[tagSize+size:]
 }
