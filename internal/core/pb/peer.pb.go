@@ -1064,7 +1064,9 @@ type Forward struct {
 	// The shard's leader has chosen the receiver to run the subject.
 	Placed bool `protobuf:"varint,3,opt,name=placed,proto3" json:"placed,omitempty"`
 	// The latest Return.uptime_ms from the receiver. The request was sent after that.
-	HeardMs       uint64 `protobuf:"varint,4,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	HeardMs uint64 `protobuf:"varint,4,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	// Later requests of the same shard, which travel together. Each has only a ticket and a request.
+	More          []*Forward `protobuf:"bytes,5,rep,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,6 +1129,13 @@ func (x *Forward) GetHeardMs() uint64 {
 	return 0
 }
 
+func (x *Forward) GetMore() []*Forward {
+	if x != nil {
+		return x.More
+	}
+	return nil
+}
+
 type Return struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Ticket  *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -1136,7 +1145,9 @@ type Return struct {
 	// The sender's monotonic clock.
 	UptimeMs uint64 `protobuf:"varint,4,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// In place of a receipt: the request may be too old, and should be sent again if it is not.
-	Stale         bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Further answers to one Forward and its others. They share its uptime.
+	More          []*Return `protobuf:"bytes,6,rep,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,6 +1215,13 @@ func (x *Return) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *Return) GetMore() []*Return {
+	if x != nil {
+		return x.More
+	}
+	return nil
 }
 
 // Rescue asks a server to assess its replicas without some servers, or to force some of them.
@@ -1914,18 +1932,20 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.tessel.cluster.ResultR\aresults\x12.\n" +
 	"\x06answer\x18\x03 \x01(\v2\x16.tessel.cluster.AnswerR\x06answer\x127\n" +
-	"\x05piece\x18\xf2\x02 \x01(\v2\x1a.tessel.cluster.StatePieceB\x04\xf8\xf3(\aR\x05piece\"\x9e\x01\n" +
+	"\x05piece\x18\xf2\x02 \x01(\v2\x1a.tessel.cluster.StatePieceB\x04\xf8\xf3(\aR\x05piece\"\xd1\x01\n" +
 	"\aForward\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.tessel.v1.SendRequestR\arequest\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\bR\x06placed\x12\x19\n" +
-	"\bheard_ms\x18\x04 \x01(\x04R\aheardMs\"\xaf\x01\n" +
+	"\bheard_ms\x18\x04 \x01(\x04R\aheardMs\x121\n" +
+	"\x04more\x18\x05 \x03(\v2\x17.tessel.cluster.ForwardB\x04\xf8\xf3(\aR\x04more\"\xe1\x01\n" +
 	"\x06Return\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12,\n" +
 	"\areceipt\x18\x02 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x14\n" +
 	"\x05place\x18\x03 \x01(\tR\x05place\x12\x1b\n" +
 	"\tuptime_ms\x18\x04 \x01(\x04R\buptimeMs\x12\x14\n" +
-	"\x05stale\x18\x05 \x01(\bR\x05stale\"\xaa\x02\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\x120\n" +
+	"\x04more\x18\x06 \x03(\v2\x16.tessel.cluster.ReturnB\x04\xf8\xf3(\aR\x04more\"\xaa\x02\n" +
 	"\x06Rescue\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\x04R\awithout\x12\x14\n" +
@@ -2069,20 +2089,22 @@ var file_tessel_cluster_peer_proto_depIdxs = []int32{
 	5,  // 26: tessel.cluster.Reply.piece:type_name -> tessel.cluster.StatePiece
 	6,  // 27: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
 	38, // 28: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	6,  // 29: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	39, // 30: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	12, // 31: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
-	0,  // 32: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
-	40, // 33: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	25, // 34: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
-	26, // 35: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
-	3,  // 36: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
-	41, // 37: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	8,  // 29: tessel.cluster.Forward.more:type_name -> tessel.cluster.Forward
+	6,  // 30: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	39, // 31: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	9,  // 32: tessel.cluster.Return.more:type_name -> tessel.cluster.Return
+	12, // 33: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
+	0,  // 34: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
+	40, // 35: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	25, // 36: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
+	26, // 37: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
+	3,  // 38: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
+	41, // 39: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }

@@ -57,6 +57,8 @@ func (r Range) String() string {
 
 // The first version that has each of these.
 const (
+	// ForwardsBatches is that requests go from one process to another in batches.
+	ForwardsBatches = 7
 	// GivesOpinions is that a second replica confirms a leader's grants of keys, and what it does not find.
 	GivesOpinions = 7
 	// StampsUptime is that servers tell each other their uptimes, by which one that was rolled back finds out.

@@ -104,3 +104,9 @@ func TestARequestDoesNotRunAfterAFreezeWhileItsHostIsLookedUp(t *testing.T) {
 		}
 	}
 }
+
+func (h *sleeper) Place(_ uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	for i, req := range requests {
+		h.Handle(req, reply.To(replyTo, i))
+	}
+}

@@ -59,14 +59,12 @@ func (d *desk) accept(requests []*tesselv1.SendRequest, indexes []int, replyTo r
 	if len(offered) > 0 {
 		d.Host.Offer(d.shard, offered, o)
 	}
-	for _, l := range legs {
-		d.send(l)
-	}
+	d.sendAll(legs)
 }
 
 // follow begins a request's journey, from the host that it was offered to.
 func (o *offer) follow(req *tesselv1.SendRequest, index int) *journey {
-	j := &journey{req: req, done: reply.To(o.replyTo, index), arrived: o.arrived, began: o.began, enteredUnixMS: o.enteredUnixMS, at: o.at, leader: o.at}
+	j := &journey{req: req, replyTo: o.replyTo, index: index, arrived: o.arrived, began: o.began, enteredUnixMS: o.enteredUnixMS, at: o.at, leader: o.at}
 	if relayed, ok := o.replyTo.(takenOn); ok {
 		j.from = relayed.from
 	}
@@ -127,9 +125,9 @@ func (o *offer) Receive(replies []reply.Reply) {
 	var visits []visit
 	for _, s := range setbacks {
 		if s.receipt != nil {
-			d.answered(s.hop, s.receipt)
+			d.answered(s.hop, s.receipt, nil)
 		} else {
-			visits = append(visits, d.visitOf(s.hop, s.req, o.arrived))
+			visits = append(visits, visit{s.req, d, s.hop, o.arrived})
 		}
 	}
 	d.seek(visits)

@@ -96,3 +96,9 @@ func TestEachRequestOfABatchEndsOnceInItsOwnWay(t *testing.T) {
 		require.Empty(t, replies, "a late receipt was passed on too")
 	})
 }
+
+func (h *obedient) Place(_ uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	for i, req := range requests {
+		h.Handle(req, reply.To(replyTo, i))
+	}
+}

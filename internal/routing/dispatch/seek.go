@@ -5,10 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -41,19 +39,19 @@ func (d *desk) isSought(id string) bool {
 
 // seek places visits at once, up to the first that would have to wait. Its caller carries others' traffic.
 func (d *desk) seek(visits []visit) {
-	var here placed
+	var out placed
 	for ; len(visits) > 0; visits = visits[1:] {
 		id := visits[0].req.Subject
-		if d.isSought(id) || !d.placeAtHand(visits[0], d.Leader.CachedAuthority(d.shard, id), &here) {
+		if d.isSought(id) || !d.placeAtHand(visits[0], d.Leader.CachedAuthority(d.shard, id), &out) {
 			break
 		}
 	}
-	d.handOn(here)
+	d.finish(out)
 	d.seekLater(visits)
 }
 
 // placeAtHand reports false if that needs more than an authority, which may be nil.
-func (d *desk) placeAtHand(v visit, authority *pb.Authority, here *placed) bool {
+func (d *desk) placeAtHand(v visit, authority *pb.Authority, out *placed) bool {
 	if authority == nil {
 		return false
 	}
@@ -62,32 +60,21 @@ func (d *desk) placeAtHand(v visit, authority *pb.Authority, here *placed) bool 
 		asked = true
 		return nil
 	})
-	if !asked && d.goTo(at, refused, v) {
-		here.requests, here.done = append(here.requests, v.req), append(here.done, v.done)
+	if !asked && d.goTo(at, refused, v, &out.back) {
+		out.here = append(out.here, v)
 	}
 	return !asked
 }
 
-// placed is a batch of requests that this process's host is to run.
+// placed is what has come of some visits: those that this process's host is to run, and the rest.
 type placed struct {
-	requests []*tesselv1.SendRequest
-	done     []func(*tesselv1.Receipt)
+	here []visit
+	back returns
 }
 
-func (d *desk) handOn(here placed) {
-	if len(here.requests) > 0 {
-		d.Host.Place(d.shard, here.requests, &placedReplies{here.done})
-	}
-}
-
-type placedReplies struct{ done []func(*tesselv1.Receipt) }
-
-func (p *placedReplies) Receive(replies []reply.Reply) {
-	for _, r := range replies {
-		done := p.done[r.Index]
-		p.done[r.Index] = nil // A slow request must not keep its neighbours' data.
-		done(r.Receipt)
-	}
+func (d *desk) finish(out placed) {
+	d.handOn(out.here)
+	out.back.flush()
 }
 
 // seekLater leaves visits to the shard's goroutine.
@@ -148,15 +135,15 @@ func (d *desk) placeTogether(visits []visit) {
 		ids[i] = v.req.Subject
 	}
 	authorities := d.Leader.AuthoritiesAtHand(d.shard, ids)
-	var here placed
+	var out placed
 	var rest []visit
 	left := map[string]bool{}
 	for i, v := range visits {
-		if authorities == nil || left[ids[i]] || d.lookups.has(ids[i]) || !d.placeAtHand(v, authorities[i], &here) {
+		if authorities == nil || left[ids[i]] || d.lookups.has(ids[i]) || !d.placeAtHand(v, authorities[i], &out) {
 			left[ids[i]], rest = true, append(rest, v)
 		}
 	}
-	d.handOn(here)
+	d.finish(out)
 	for _, v := range rest {
 		d.lookUp(v)
 	}

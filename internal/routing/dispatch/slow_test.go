@@ -201,3 +201,15 @@ func TestAServerThatDoesNotLeadWaitsForAStepToCrossASlowLink(t *testing.T) {
 		require.Equal(t, tesselv1.Status_SAVED, receipt.Status, receipt.Refusal)
 	})
 }
+
+func (h onWorker) Place(_ uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	for i, req := range requests {
+		h.Handle(req, reply.To(replyTo, i))
+	}
+}
+
+func (h slowToSave) Place(_ uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	for i, req := range requests {
+		h.Handle(req, reply.To(replyTo, i))
+	}
+}
