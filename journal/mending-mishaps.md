@@ -51,9 +51,9 @@ So the receiver's shard keeps a row, and its leader tells the sender's shard onc
 | Beside | Test, or why none applies |
 | --- | --- |
 | A failover; a move or drain | `shard.TestNobodyFindsThatAnActionNeverStartedWhileItsHostMayStartIt`, `node.TestAKindDropsLateMessagesWhoeverRetiredItsSubject`, `node.TestARefusedMessageShowsOnItsSenderThoughThatSiteWasDown`. The rest is in the shard, whoever holds the subject. |
-| An offline tractor, a dock and a takeover | `edge.TestAnyReportContradictsARulingThatWorkNeverStarted`, `edge.TestARulingThatWorkNeverStartedYieldsToAReportOnBoard`. A takeover leaves a barrier, as a failover does. |
+| An offline tractor, a dock and a takeover | `edge.TestAnyReportContradictsARulingThatWorkNeverStarted`, `edge.TestARulingThatWorkNeverStartedYieldsToAReportOnBoard`, `edge.TestATractorRecordsADiscardThatWasMadeWhileItWasOffline`. A takeover leaves a barrier, as a failover does. |
 | A restore; another site | `node.TestADiscardedMessageIsNotSentToASiteThatWasRestored`. `not-started` passes the checks of any cancel after a restore. |
-| An abandonment | It sends lost messages again by the same code as a restore. No test has both. |
+| An abandonment | `node.TestADiscardOutlastsAnAbandonment`. A discard that no survivor has is lost like any other command, and its messages are then on their way again. |
 | Retiring | `shard.TestADiscardTakesOnlyTheMessagesThatWereSeenAndIsSafeToRepeat`, `shard.TestLateMessagesAreDroppedOnceEachOrElseParkedUntilSomeoneDiscardsThem` |
 | A parked or hung handler; a full inbox | `test.TestAnOperatorMendsMishapsFromTheCommandLine`. The record of a discard is no mail, so it needs no room, and a notice goes in no inbox. |
 | An unfinished upgrade | `node.TestLabelsAndMendingWaitForTheFinishOfAnUpgrade` |

@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -124,4 +125,25 @@ func TestARulingThatWorkNeverStartedYieldsToAReportOnBoard(t *testing.T) {
 		require.Equal(t, "kim", entries[len(entries)-1].OvertakenRulings[0].Settlement.By)
 		require.Equal(t, open, tr.commitment(id).State)
 	})
+}
+
+func TestATractorRecordsADiscardThatWasMadeWhileItWasOffline(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		const typo = "yrad/radio/job-1"
+		tr := y.radioTractor("hear@" + typo)
+		_, saved, err := radioCall.Send(y.ctx, tr, tr.subject, typo)
+		require.NoError(t, err)
+		tr.goOffline()
+		_, _, err = radioCall.Send(y.ctx, tr, tr.subject, typo)
+		require.NoError(t, err)
+		request := &tesselv1.DiscardMessagesRequest{Subject: tr.subject, To: typo, Through: saved.Position, By: "kim", Reason: "a typo"}
+		_, err = y.client.API().DiscardMessages(y.ctx, request)
+		require.NoError(t, err)
+		tr.heal()
+		y.await("the journal has it", func() bool {
+			return slices.ContainsFunc(tr.journal(), func(e *tesselv1.Entry) bool { return e.Discarded.GetReason() == request.Reason })
+		})
+		d := tr.describe()
+		require.Equal(t, []uint32{1, 0}, []uint32{d.UndeliveredCount, uint32(d.RejectedCount)})
+	}, withTLS, withRadios)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // chore is the one command of the kind of that name.
@@ -140,10 +141,19 @@ func TestLateSubjectsOfAllSitesAreListedWorstFirstAndAnUnreachedSiteIsNamed(t *t
 		time.Sleep(10 * time.Second)
 		requireAll()
 
+		want = slices.DeleteFunc(want, func(id string) bool { return strings.HasPrefix(id, "west") })
+		requireEast := func() {
+			got, err := x.list(q)
+			require.ErrorContains(x, err, "may lack subjects of west")
+			require.Equal(x, want, got)
+		}
+		for _, name := range x.west.Servers() {
+			x.west.Net.CutBoth(name, fault.Anyone)
+		}
+		requireEast()
 		x.west.Kill(x.west.Servers()...)
-		got, err := x.list(q)
-		require.ErrorContains(x, err, "may lack subjects of west")
-		require.Equal(x, slices.DeleteFunc(want, func(id string) bool { return strings.HasPrefix(id, "west") }), got)
+		x.west.Net.HealAll()
+		requireEast()
 	})
 }
 
@@ -276,5 +286,26 @@ func TestOverdueWorkIsListedByDeadlineAcrossShardsAndByDestination(t *testing.T)
 			require.ElementsMatch(x, want, list(&tesselv1.ListCommitmentsRequest{Destination: "crane-14", Limit: limit}), limit)
 		}
 		require.Empty(x, list(&tesselv1.ListCommitmentsRequest{Waiting: true}))
+	})
+}
+
+func TestADiscardOutlastsAnAbandonment(t *testing.T) {
+	inTerminals(t, nil, func(x *terminals) {
+		const from, to = "east/chore/a", "west/chore/b"
+		westward := x.west.Servers()
+		x.west.Kill(westward...)
+		x.send(from, chore{Tell: to, Message: &chore{Labels: map[string]string{"discarded": "came"}}})
+		_, err := x.client.API().DiscardMessages(x.Context(), &tesselv1.DiscardMessagesRequest{Subject: from, To: to, Through: 9, By: "kim", Reason: "too late"})
+		require.NoError(x, err)
+		time.Sleep(time.Second)
+		x.east.Kill(x.east.Server(1), x.east.Server(2))
+		awaitProblem(x.east, "no leader")
+		_, err = abandon(x.T, x.east, true, x.east.Server(1), x.east.Server(2))
+		require.NoError(x, err)
+		x.west.Start(westward...)
+		x.send(from, chore{Tell: to, Message: &chore{Labels: map[string]string{"after": "came"}}})
+		time.Sleep(time.Minute)
+		require.Equal(x, map[string]string{"after": "came"}, x.describe(to).Labels)
+		require.Equal(x, "kim", x.describe(from).DiscardedMessages[0].By)
 	})
 }

@@ -69,6 +69,12 @@ func (ob *outboxStore) discard(h *head, q queue, req *tesselv1.DiscardMessagesRe
 	return discarded, more
 }
 
+// recordsItsDiscard keeps a holder from writing an operator's name under what that one did not do.
+func (d *draft) recordsItsDiscard() bool {
+	taken := d.taken.GetDiscarded()
+	return taken != nil && bytes.Equal(pb.Encode(taken), pb.Encode(d.entry.Discarded))
+}
+
 // mayHaveSetOut goes by the record that a parcel for another site has before it leaves, unless that may have been lost.
 func (ob *outboxStore) mayHaveSetOut(q queue, parcel *pb.Parcel) bool {
 	return !q.abroad() || parcel.FirstSentIn != 0 || parcel.EchoMs != 0 || parcel.Era != ob.restored.GetEpochFloor() || parcel.Leaps != pb.Leaps(ob.term)

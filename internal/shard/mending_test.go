@@ -36,6 +36,10 @@ func TestADiscardTakesOnlyTheMessagesThatWereSeenAndIsSafeToRepeat(t *testing.T)
 	r.refused(refusal.NotFound, discarding(typo, 2))
 	d := r.description(job)
 	require.Equal(t, []any{uint32(5), "kim", "kim"}, []any{d.UndeliveredCount, d.DiscardedMessages[0].By, d.Inbox[0].GetDiscarded().By})
+	forged := first.CloneVT()
+	forged.By = "lee"
+	r.refused(refusal.Invalid, r.step(job, &entry{Discarded: first}))
+	r.refused(refusal.Invalid, r.step(job, &entry{Discarded: forged, Takes: d.Inbox[0].Sequence}))
 
 	r.ok(r.lastStep())
 	require.True(t, r.ok(discarding(typo, 5)).Discarded.Retired)

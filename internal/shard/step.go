@@ -163,6 +163,9 @@ func (m *Machine) check(d *draft) *pb.Result {
 			return duplicate
 		}
 	}
+	if d.entry.Discarded != nil && m.follows(discardsAreRecorded) && !d.recordsItsDiscard() {
+		return refuse(refusal.New(refusal.Invalid, "a step can record only the discard that it takes from its inbox"))
+	}
 	if changesLabels(d.entry) {
 		if refused := m.checkLabels(d); refused != nil {
 			return refuse(refused)
