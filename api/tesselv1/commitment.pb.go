@@ -1192,7 +1192,7 @@ type Wait struct {
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The host that runs its subject, if one does.
 	Host string `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
-	// In a listing: when it was opened, or its earliest start if that is later.
+	// When the commitment was opened, or its earliest start if that is later.
 	Since         *timestamppb.Timestamp `protobuf:"bytes,730,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -157,7 +157,7 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	v.describeMail(d, share)
 	owes, timers := share, share
 	v.commitments.unsettled(h, func(row *commitment.Record) bool {
-		return gather(&owes, &d.Owes, v.explained(h, commitment.Shown(row)))
+		return gather(&owes, &d.Owes, withWaitsStart(v.explained(h, commitment.Shown(row)), row))
 	})
 	v.timers(h, func(set *tesselv1.SetTimer) bool { return gather(&timers, &d.Timers, set) })
 	return &pb.Answer{Answer: &pb.Answer_Description{Description: d}}
@@ -234,7 +234,7 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 	if row == nil {
 		return Refused(noCommitment(h.subject, q.Id))
 	}
-	c := v.explained(h, commitment.Shown(row))
+	c := withWaitsStart(v.explained(h, commitment.Shown(row)), row)
 	answer := &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: c}, Reassured: row.Reassured}
 	mayBeRuled := c.State == tesselv1.CommitmentState_IN_DOUBT || c.PendingRuling != nil || c.Contradiction != nil
 	if c.ReportWithinMs > 0 || c.Promise.GetStartsOffline() || mayBeRuled { // Any other can be answered from memory.
