@@ -35,6 +35,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Cold loads](cold-loads.md): reading a subject's tail from the disk.
 - [Snapshots and builds](snapshots-and-builds.md): what a snapshot means once the code has changed.
 - [Exact snapshots](exact-snapshots.md): a state that comes back as it was.
+- [Expiry](expiry.md): how old history gives way to beginnings, and what remains before it can be turned on.
 - [The archive](archive.md): moving history to object storage, and checking it there.
 
 ## Placement and failover

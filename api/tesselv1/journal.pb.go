@@ -1271,7 +1271,9 @@ type Snapshot struct {
 	// The version of Tessel that took it, from 4 on.
 	TesselVersion uint32 `protobuf:"varint,6,opt,name=tessel_version,json=tesselVersion,proto3" json:"tessel_version,omitempty"`
 	// Absent for the kind `log`, and until the site has finished its upgrade to version 7.
-	Provenance    *Provenance `protobuf:"bytes,7,opt,name=provenance,proto3" json:"provenance,omitempty"`
+	Provenance *Provenance `protobuf:"bytes,7,opt,name=provenance,proto3" json:"provenance,omitempty"`
+	// The entries up to here have expired, so no replay can start earlier.
+	Beginning     bool `protobuf:"varint,8,opt,name=beginning,proto3" json:"beginning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1353,6 +1355,13 @@ func (x *Snapshot) GetProvenance() *Provenance {
 		return x.Provenance
 	}
 	return nil
+}
+
+func (x *Snapshot) GetBeginning() bool {
+	if x != nil {
+		return x.Beginning
+	}
+	return false
 }
 
 // Provenance says whose reading of the journal a state is, since builds may differ in how they apply events.
@@ -1527,7 +1536,7 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\"C\n" +
 	"\x0fTractorPresence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
-	"\x06silent\x18\x02 \x01(\bR\x06silent\"\xec\x01\n" +
+	"\x06silent\x18\x02 \x01(\bR\x06silent\"\x94\x02\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
@@ -1537,7 +1546,8 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x0etessel_version\x18\x06 \x01(\rR\rtesselVersion\x12?\n" +
 	"\n" +
 	"provenance\x18\a \x01(\v2\x15.tessel.v1.ProvenanceB\b\xf8\xf3(\a\x80\xf4(\x01R\n" +
-	"provenance\"\x80\x01\n" +
+	"provenance\x12&\n" +
+	"\tbeginning\x18\b \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\tbeginning\"\x80\x01\n" +
 	"\n" +
 	"Provenance\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x06R\x05build\x12\x1a\n" +

@@ -433,7 +433,9 @@ type Refusal struct {
 	Code   string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// If not 0, only this attempt did not run, and another is welcome after this long.
-	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// With `expired`, for a read of a journal: where it can go on.
+	HistoryBegins *HistoryStart `protobuf:"bytes,4,opt,name=history_begins,json=historyBegins,proto3" json:"history_begins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +491,66 @@ func (x *Refusal) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *Refusal) GetHistoryBegins() *HistoryStart {
+	if x != nil {
+		return x.HistoryBegins
+	}
+	return nil
+}
+
+// HistoryStart is the position and hash of a journal's last expired entry.
+type HistoryStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	AfterHash     []byte                 `protobuf:"bytes,2,opt,name=after_hash,json=afterHash,proto3" json:"after_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryStart) Reset() {
+	*x = HistoryStart{}
+	mi := &file_tessel_v1_request_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryStart) ProtoMessage() {}
+
+func (x *HistoryStart) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_request_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryStart.ProtoReflect.Descriptor instead.
+func (*HistoryStart) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_request_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HistoryStart) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *HistoryStart) GetAfterHash() []byte {
+	if x != nil {
+		return x.AfterHash
+	}
+	return nil
+}
+
 var File_tessel_v1_request_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_request_proto_rawDesc = "" +
@@ -524,11 +586,16 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\vsettlements\x18\n" +
 	" \x03(\v2\x15.tessel.v1.SettlementR\vsettlements\x12\x10\n" +
 	"\x03era\x18\v \x01(\x04R\x03era\x124\n" +
-	"\x11abandoned_unix_ms\x18\f \x01(\x03B\b\xf8\xf3(\x05\x80\xf4(\x01R\x0fabandonedUnixMs\"[\n" +
+	"\x11abandoned_unix_ms\x18\f \x01(\x03B\b\xf8\xf3(\x05\x80\xf4(\x01R\x0fabandonedUnixMs\"\xa5\x01\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs*p\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12H\n" +
+	"\x0ehistory_begins\x18\x04 \x01(\v2\x17.tessel.v1.HistoryStartB\b\xf8\xf3(\a\x80\xf4(\x01R\rhistoryBegins\"I\n" +
+	"\fHistoryStart\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
+	"\n" +
+	"after_hash\x18\x02 \x01(\fR\tafterHash:\x04\xf8\xf3(\a*p\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05SAVED\x10\x01\x12\n" +
@@ -552,24 +619,26 @@ func file_tessel_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tessel_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tessel_v1_request_proto_goTypes = []any{
-	(Status)(0),         // 0: tessel.v1.Status
-	(*SendRequest)(nil), // 1: tessel.v1.SendRequest
-	(*RequestID)(nil),   // 2: tessel.v1.RequestID
-	(*Receipt)(nil),     // 3: tessel.v1.Receipt
-	(*Refusal)(nil),     // 4: tessel.v1.Refusal
-	(*Settlement)(nil),  // 5: tessel.v1.Settlement
+	(Status)(0),          // 0: tessel.v1.Status
+	(*SendRequest)(nil),  // 1: tessel.v1.SendRequest
+	(*RequestID)(nil),    // 2: tessel.v1.RequestID
+	(*Receipt)(nil),      // 3: tessel.v1.Receipt
+	(*Refusal)(nil),      // 4: tessel.v1.Refusal
+	(*HistoryStart)(nil), // 5: tessel.v1.HistoryStart
+	(*Settlement)(nil),   // 6: tessel.v1.Settlement
 }
 var file_tessel_v1_request_proto_depIdxs = []int32{
 	0, // 0: tessel.v1.Receipt.status:type_name -> tessel.v1.Status
 	4, // 1: tessel.v1.Receipt.refusal:type_name -> tessel.v1.Refusal
-	5, // 2: tessel.v1.Receipt.settlements:type_name -> tessel.v1.Settlement
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: tessel.v1.Receipt.settlements:type_name -> tessel.v1.Settlement
+	5, // 3: tessel.v1.Refusal.history_begins:type_name -> tessel.v1.HistoryStart
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_request_proto_init() }
@@ -585,7 +654,7 @@ func file_tessel_v1_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_request_proto_rawDesc), len(file_tessel_v1_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

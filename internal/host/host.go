@@ -174,6 +174,11 @@ func (h *Host) ReadState(ctx context.Context, req *tesselv1.GetStateRequest) (*t
 	return h.loader.ReadState(ctx, req)
 }
 
+// SaveBeginning adds the state to an Expire that has one beginning, and saves that.
+func (h *Host) SaveBeginning(ctx context.Context, expire *pb.Expire) error {
+	return h.loader.SaveBeginning(ctx, expire)
+}
+
 // Handle runs a request. The shard's leader chose this host, so it begins an
 // epoch if the subject is vacant. It never blocks; done is called once and must not block.
 func (h *Host) Handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {

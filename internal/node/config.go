@@ -72,6 +72,9 @@ type Config struct {
 	Archive           archive.Store
 	LocalHistoryBytes int64
 	ContinuousBackup  bool
+	// KeepHistory is the period after which history expires, once that is confirmed. IDMemory is as in expiry.Config.
+	// No setting leads here until the feature is whole; journal/expiry.md has what it gains and what remains.
+	KeepHistory, IDMemory time.Duration
 	// DataDir is empty on a worker, which stores nothing and listens nowhere.
 	DataDir               string
 	PeerListen, APIListen string

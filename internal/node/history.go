@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 
+	"github.com/tessel-freight/tessel/internal/storage/expiry"
 	"github.com/tessel-freight/tessel/internal/storage/history"
 )
 
@@ -12,7 +13,7 @@ func (g *groups) keepHistory() {
 	n := g.node
 	cfg := history.Config{
 		Store: g.state, Replicas: g.shards, Roster: n.roster, Map: n.maps.Map, MayErase: n.maps.MayErase, MostRate: n.cfg.CopyRate, Clock: n.clock, Log: n.cfg.Log,
-		Full: g.lowOnRoom, Independent: g.independent,
+		Full: g.lowOnRoom, Independent: g.independent, SealWithin: expiry.SealWithin(n.cfg.KeepHistory),
 		Dial: func(ctx context.Context, server string) (io.ReadWriteCloser, error) {
 			return g.transport().connect(ctx, server, forSegments)
 		},

@@ -72,6 +72,12 @@ func (s *stateReaders) answer(ctx context.Context, from string, ask *pb.Ask) (*p
 		ctx = load.Suspect(ctx)
 	}
 	n, read := s.node, s.node.host.ReadState
+	if expire := ask.Query.GetExpire(); expire != nil {
+		if n.roster.View().Heard[from].GetClass() != tesselv1.HostClass_SERVER {
+			return new(pb.Reply), refusal.New(refusal.Forbidden, "only the site's servers ask for beginnings")
+		}
+		return &pb.Reply{Answer: new(pb.Answer)}, n.host.SaveBeginning(ctx, expire)
+	}
 	if n.cfg.isServer() && n.roster.View().Heard[from].GetGuest() {
 		read = s.read
 	}
@@ -106,21 +112,53 @@ func (s *stateReaders) read(ctx context.Context, req *tesselv1.GetStateRequest) 
 	if n.cfg.guest { // It hears no workers, so it leaves the choice to the shard's leader.
 		return s.ask(ctx, n.roster.View().Leaders[subject.Shard(id, n.cfg.Shards)].Link.Name, req)
 	}
+	err = s.onSomeHost(id, func(name string) (err error) {
+		if name == n.roster.Name() {
+			state, err = n.host.ReadState(ctx, req)
+		} else {
+			state, err = s.ask(ctx, name, req)
+		}
+		return err
+	})
+	return state, err
+}
+
+// saveBeginning is as in host.Host.
+func (s *stateReaders) saveBeginning(ctx context.Context, expire *pb.Expire) error {
+	n, id := s.node, expire.Beginnings[0].Subject
+	return s.onSomeHost(id, func(name string) error {
+		ctx, cancel := context.WithTimeout(ctx, 2*stateTime)
+		defer cancel()
+		if name == n.roster.Name() {
+			return n.host.SaveBeginning(ctx, expire)
+		}
+		_, lost, err := s.exchange(ctx, name, id, &pb.Ask{Query: &pb.Query{Query: &pb.Query_Expire{Expire: expire}}})
+		if err == nil || lost {
+			s.noteLost(id, lost)
+		}
+		return err
+	})
+}
+
+// onSomeHost names a host that has a subject's kind, and prefers this one.
+func (s *stateReaders) onSomeHost(id string, try func(name string) error) (err error) {
+	n := s.node
 	view, kindName := n.viewFor(id)
 	if len(view.Heard) == 0 {
-		return nil, refusal.New(refusal.Unavailable, "the shard of %s did not answer", id)
+		return refusal.New(refusal.Unavailable, "the shard of %s did not answer", id)
 	}
 	err = refusal.New(refusal.NoHost, "no running server or worker has the kind %q", kindName)
 	// A shard does not list a retired subject's events. So where one build fails on a journal, each other is asked.
 	for {
 		name := n.roster.Name()
-		if view.Heard[name].Runs(kindName) {
-			state, err = n.host.ReadState(ctx, req)
-		} else if name = view.Choose(id, kindName, ""); name != "" {
-			state, err = s.ask(ctx, name, req)
+		if !view.Heard[name].Runs(kindName) {
+			name = view.Choose(id, kindName, "")
 		}
-		if name == "" || !refusal.Is(err, refusal.Stopped) {
-			return state, err
+		if name == "" {
+			return err
+		}
+		if err = try(name); !refusal.Is(err, refusal.Stopped) {
+			return err
 		}
 		view = view.Unlike(name)
 	}

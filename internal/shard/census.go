@@ -18,7 +18,7 @@ func Census(tables Reader, sum *pb.BackupSummary, stop func() error) error {
 				v.checkChain(h)
 			}
 			sum.Subjects++
-			sum.Entries += h.position
+			sum.Entries += h.position - h.ExpiredThrough
 			sum.Unsettled += uint64(h.UnsettledItems)
 			sum.HighestEpoch = max(sum.HighestEpoch, h.Epoch)
 			return true
@@ -27,8 +27,8 @@ func Census(tables Reader, sum *pb.BackupSummary, stop func() error) error {
 }
 
 func (v *view) checkChain(h *head) {
-	hash, broken := chain.Origin(h.subject), uint64(0)
-	v.links(h, 0, func(link Link) bool {
+	hash, broken := v.firstHash(h), uint64(0)
+	v.links(h, h.ExpiredThrough, func(link Link) bool {
 		if hash = chain.Next(hash, link.Entry); hash != link.Hash {
 			broken = link.Position
 		}

@@ -83,7 +83,9 @@ func (v *view) checkedLinks(h *head, after uint64, previous []byte, visit func(L
 	}
 	var last chain.Hash
 	hash := &last
-	if after == 0 || copy(last[:], previous) < len(last) {
+	if v.checkKept(h, after); after == h.ExpiredThrough {
+		last = v.firstHash(h)
+	} else if copy(last[:], previous) < len(last) {
 		hash = hashAtHand(v.tables, h.subject, after)
 	}
 	sound := true

@@ -47,7 +47,7 @@ func (s *commitmentStore) classify(h *head, before, after *commitment.Record) {
 	troubled := commitment.InDoubt.Has(c) || c.Doubt != "" || c.FreshKeys > 0 || c.HandlerFailures > 0 || c.Reopened || after.FoundLate
 	// An outside report may contradict any settlement.
 	reported := c.ReportWithinMs > 0 || c.StrayReport != nil
-	if troubled || reported || c.State.Settled() && !s.mayFold(after, h.position) {
+	if troubled || reported || c.State.Settled() && (!s.mayFold(after, h.position) || s.outlivesOpening(h, after)) {
 		if makeLasting(after); c.State.Settled() {
 			after.ChangedAt = h.position
 		}

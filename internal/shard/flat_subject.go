@@ -21,7 +21,7 @@ type subjectNumbers struct {
 	OutboxItems, OutboxBytes         int64
 	RejectedSteps, Signpost          uint64
 	ParkedItems, ParkedBytes         int64
-	IndexedThrough                   uint64
+	IndexedThrough, ExpiredThrough   uint64
 	Forcings, MarkedAt               uint64
 	// These are seldom set, so the tail has them.
 	subjectFlags
@@ -30,7 +30,7 @@ type subjectNumbers struct {
 type subjectFlags struct{ Retired, Retiring, AwaitsHost bool }
 
 // flatFields has the numbers of those words' fields. A test holds them to the schema.
-var flatFields = [...]uint16{1, runField, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 25, 26, 50, 51, 52, 430, 431}
+var flatFields = [...]uint16{1, runField, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 25, 26, 50, 51, 52, 172, 430, 431}
 
 const (
 	runField, runTag                             = 2, 2<<3 | byte(protowire.Fixed64Type)
@@ -171,7 +171,10 @@ func (s *flatSubject) appendTo(row []byte) []byte {
 // nonzeroWords has a bit for each.
 func (n *subjectNumbers) nonzeroWords() (set uint32) {
 	w := n.words()
-	for i := len(w) - 2; i >= 0; i -= 2 { // Their number is even.
+	if len(w)%2 == 1 {
+		set = isSet(w[len(w)-1])
+	}
+	for i := len(w)&^1 - 2; i >= 0; i -= 2 {
 		set = set<<2 | isSet(w[i+1])<<1 | isSet(w[i])
 	}
 	return set

@@ -238,6 +238,8 @@ const (
 	exactSnapshotsWin rule = 4
 	// A kind's changes are recorded, and a snapshot replaces another build's of the same entry.
 	snapshotsNameMakers rule = NamesMakers
+	// A segment is dated, and old ones may expire.
+	historyExpires rule = version.Expires
 	// A replica keeps a sum of all that it writes.
 	writesLeaveATrail rule = 4
 	// No timer or retry fires in the batch of a comparison.

@@ -138,6 +138,7 @@ func (v *view) links(h *head, after uint64, visit func(Link) bool) {
 	if after >= h.position {
 		return
 	}
+	v.checkKept(h, after)
 	more := true
 	err := v.tables.Links(h.subject, after, func(link Link) bool {
 		if link.Position != after+1 {
@@ -161,8 +162,8 @@ func (v *view) hashAt(h *head, position uint64) chain.Hash {
 	switch position {
 	case h.position:
 		return h.hash
-	case 0:
-		return chain.Origin(h.subject)
+	case h.ExpiredThrough:
+		return v.firstHash(h)
 	}
 	link, _ := v.linkAt(h, position, false)
 	return link.Hash
@@ -170,5 +171,5 @@ func (v *view) hashAt(h *head, position uint64) chain.Hash {
 
 // hasHash reports whether the journal reaches a position, and has this hash there.
 func (v *view) hasHash(h *head, position uint64, hash []byte) bool {
-	return position <= h.position && len(hash) == len(h.hash) && v.hashAt(h, position) == chain.Hash(hash)
+	return position <= h.position && position >= h.ExpiredThrough && len(hash) == len(h.hash) && v.hashAt(h, position) == chain.Hash(hash)
 }

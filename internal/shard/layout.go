@@ -42,6 +42,8 @@ const (
 
 	kindChangesTable table = '%' // kind → KindChanges
 
+	beginningTable table = '\\' // → ExpiryRow; subject, 'b' → BeginningRow; subject, 's' → Snapshot; subject, 'e', a tractor's epoch → EpochEnd
+
 	rejectedTable table = 'j' // subject, epoch, position, start of the hash → RejectedStep
 
 	commitmentTable table = 'c' // subject, id → CommitmentRow, if it is lasting

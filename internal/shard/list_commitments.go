@@ -41,7 +41,11 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 	if l.token == "" && l.endSubject() && !l.effort.used && q.GetPageToken() == "" {
 		l.addByOrigin()
 	}
-	return &pb.Answer{Answer: &pb.Answer_Commitments{Commitments: &tesselv1.CommitmentPage{Commitments: l.found, NextPageToken: l.token}}}
+	if l.expiredKey != nil && len(l.found) == 0 && l.token == "" && q.GetPageToken() == "" {
+		must(l.expiredKey)
+	}
+	page := &tesselv1.CommitmentPage{Commitments: l.found, NextPageToken: l.token}
+	return &pb.Answer{Answer: &pb.Answer_Commitments{Commitments: page}, PassedExpired: l.passedExpired}
 }
 
 // commitmentPager fills one page. Those of its methods that return false have ended it, and set token.
@@ -63,6 +67,11 @@ type commitmentPager struct {
 	at   changeAt
 	// Earlier pages have passed the subject's ordinals before this one.
 	listed uint64
+
+	// The entries that open the subject's ordinals through expired have expired. expiredKey is set if one of those had the key that is sought.
+	expired       uint64
+	passedExpired bool
+	expiredKey    *SealedError
 }
 
 // adrift is the place of a pager that has skipped some openings unread.
@@ -70,6 +79,7 @@ var adrift = changeAt{position: math.MaxUint64}
 
 func (l *commitmentPager) turnTo(owner string) {
 	l.h, l.shed, l.at, l.listed = l.head(owner), l.commitments.shedOf(owner), changeAt{}, 0
+	l.expired = l.beginningOf(l.h).GetOpened()
 }
 
 // resume returns the key to go on from. The last page may have needed no place in the journal for rows that were shed since. This one then goes back to a signpost.
@@ -194,6 +204,13 @@ func (l *commitmentPager) addFolded(through uint64) bool {
 			l.at = adrift
 			break
 		}
+		if l.next <= l.expired {
+			l.next, l.passedExpired = min(l.expired, through)+1, true
+			continue
+		}
+		if l.at.position <= l.h.ExpiredThrough {
+			l.at = changeAt{position: l.h.ExpiredThrough + 1}
+		}
 		from := l.at
 		f := folder{view: l.view, of: l.h, next: from, last: from.position + signpostEntries, left: int(min(through-l.next, limits.PageItems)) + 1, shed: l.shed}
 		unread := f.fold()
@@ -223,7 +240,14 @@ func (l *commitmentPager) addNamed(key rowKey, id string) bool {
 		return l.addLasting(key, l.commitments.named(l.h.subject, id))
 	}
 	var row *commitment.Record
-	if unread := stopsAtSealed(func() { row = l.lookUp(id) }); unread != nil {
+	if unread := stopsAtSealed(func() { row = l.lookUp(id) }); unread.Expired() != nil && l.history.passesOverLost {
+		// Whoever claims the used keys again must take this one to be used.
+		chosen, _ := subject.ChosenKey(SiteOf(l.h.subject), l.q.Key)
+		promise := &tesselv1.Promise{Key: chosen}
+		row = &commitment.Record{Commitment: &tesselv1.Commitment{Subject: l.h.subject, Id: id, Promise: promise, State: tesselv1.CommitmentState_FULFILLED, OpenedAt: l.h.ExpiredThrough}}
+	} else if unread.Expired() != nil {
+		l.expiredKey, l.passedExpired = unread, true
+	} else if unread != nil {
 		return l.stopAt(key, unread, l.effort.used)
 	}
 	return row == nil || l.add(key, row)
@@ -300,6 +324,9 @@ func (v *view) openedAt(h *head, row *commitment.Record, effort *page) (at time.
 	}
 	if commitment.OfRejectedStep(c) {
 		return v.rejectedOpening(h, c, effort)
+	}
+	if c.OpenedAt <= h.ExpiredThrough {
+		return time.Time{}
 	}
 	v.checkedLinks(h, c.OpenedAt-1, nil, func(link Link) bool {
 		effort.bytes -= len(link.Entry)

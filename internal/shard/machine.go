@@ -106,6 +106,9 @@ type applying struct {
 	wallUnixMS     int64
 	term, forcings uint64
 	format         uint32
+	wallDoubtMS    uint32
+	// expiry is the shard's row, or nil.
+	expiry *pb.ExpiryRow
 	// unproven is as in pb.Batch.
 	unproven bool
 	// indexesDestinations says that some batch has had destinationsAreIndexed. Rows are written back between batches too.
@@ -162,6 +165,7 @@ func Open(tables Reader) (*Machine, error) {
 		m.loadRules()
 		m.loadReached()
 		m.loadTenure()
+		m.expiry = m.expiryRow()
 		m.loadTrail()
 		m.loadArchived()
 		m.runs.loadRuns()
@@ -287,6 +291,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 		m.memo.outage = outage
 	}
 	m.wallUnixMS, m.term, m.forcings = batch.GetWallUnixMs(), batch.GetTerm(), batch.GetForcings()
+	m.wallDoubtMS = batch.GetWallDoubtMs()
 	m.unproven = batch.GetUnproven() && (m.follows(unprovenStepsAreCut) || CoversFormatFour(batch.GetAbandonedIn()))
 	m.beginBatch(batch)
 	if !oldDeliveriesAreSought.isIn(earlierRules) && m.follows(oldDeliveriesAreSought) {
@@ -396,6 +401,10 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 	case *pb.Command_GivenUpUnixMs:
 		m.giveUp(c.GivenUpUnixMs)
 		return nil
+	case *pb.Command_KeepHistory:
+		return refuse(m.keepHistory(c.KeepHistory))
+	case *pb.Command_Expire:
+		return refuse(m.expire(c.Expire))
 	case *pb.Command_LossRuling:
 		return refuse(m.recovery.ruleOnLoss(c.LossRuling))
 	case *pb.Command_Delivered:

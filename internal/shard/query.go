@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -167,7 +166,7 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 func (v *view) recent(h *head) (recent []*tesselv1.JournalEntry) {
 	var last []*tesselv1.JournalEntry
 	// It goes on after those that cannot be read now.
-	for after := h.position - min(h.position, describedEntries); last == nil && after < h.position; {
+	for after := h.position - min(h.position-h.ExpiredThrough, describedEntries); last == nil && after < h.position; {
 		after = unlessSealed(func() { last = v.entries(h, after, nil, page{items: describedEntries, bytes: unbounded}, false) })
 	}
 	room := pageOf(0)
@@ -194,6 +193,9 @@ func (v *view) entries(h *head, after uint64, previous []byte, room page, raw bo
 func (v *view) readJournal(h *head, q *tesselv1.ReadJournalRequest) *pb.Answer {
 	journal, after := &tesselv1.JournalPage{Head: h.position, RestoredAfter: v.restoredAfter(h, q)}, q.After
 	previous := q.AfterHash
+	if !q.FromHead && (!q.FromSnapshot || len(q.AfterHash) > 0) {
+		v.checkKept(h, after)
+	}
 	switch {
 	case q.FromHead:
 		after, journal.StartHash = h.position, slices.Clone(h.hash[:])
@@ -202,7 +204,10 @@ func (v *view) readJournal(h *head, q *tesselv1.ReadJournalRequest) *pb.Answer {
 	case len(q.AfterHash) > 0 && !v.hasHash(h, after, q.AfterHash):
 		return Refused(refusal.New(refusal.WrongCursor, "entry %d of %s has another hash than the cursor's", after, h.subject))
 	case q.FromSnapshot:
-		if journal.Snapshot = v.forAnyBuild(h, v.newestSnapshot(h, after, math.MaxUint64)); journal.Snapshot.GetPosition() > after {
+		if journal.Snapshot = v.forAnyBuild(h, v.newestSnapshot(h, after, math.MaxUint64)); journal.Snapshot == nil && after < h.ExpiredThrough {
+			journal.Snapshot = v.firstState(h)
+		}
+		if journal.Snapshot.GetPosition() > after {
 			after, previous = journal.Snapshot.Position, journal.Snapshot.Hash
 		}
 	}
@@ -261,7 +266,7 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 	if v.continues(h, q) {
 		image.After = q.After
 	} else {
-		image.Snapshot = v.newestSnapshot(h, 0, cmp.Or(q.SnapshotBefore, math.MaxUint64))
+		image.Snapshot = v.startOfLoad(h, q.SnapshotBefore)
 		previous = image.Snapshot.GetHash()
 	}
 	if image.Snapshot != nil {
@@ -273,10 +278,12 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 	}
 	v.noteRestoration(h, image)
 	v.noteTrials(h, image)
-	if q.EventsOnly {
-		image.Tail = v.recorded(h, after, previous)
-	} else {
-		image.Tail = v.entries(h, after, previous, pageOf(0), false)
+	switch room := pageOf(uint32(min(q.Through-min(q.Through, after), limits.PageItems))); {
+	case q.Through != 0 && q.Through <= after:
+	case q.EventsOnly:
+		image.Tail = v.recorded(h, after, previous, room)
+	default:
+		image.Tail = v.entries(h, after, previous, room, false)
 	}
 	// An image must fit in one message, and no host decides anything by a reason.
 	reasons := page{items: unbounded, bytes: limits.PageBytes}
@@ -307,8 +314,7 @@ func (v *view) continues(h *head, q *pb.Load) bool {
 }
 
 // recorded is a page of entries, with only what a replay needs.
-func (v *view) recorded(h *head, after uint64, previous []byte) (entries []*tesselv1.JournalEntry) {
-	room := pageOf(0)
+func (v *view) recorded(h *head, after uint64, previous []byte, room page) (entries []*tesselv1.JournalEntry) {
 	v.checkedLinks(h, after, previous, func(link Link) bool {
 		parts := &struct {
 			listed tesselv1.JournalEntry

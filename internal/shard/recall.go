@@ -60,8 +60,8 @@ func (v *view) requestsIn(h *head, stretch *pb.Recall, take func(*tesselv1.Entry
 		return &pb.Recall{Subject: h.subject, After: stretch.After, Through: position, AgeSeconds: uint32(age / time.Second), Version: stretch.Version}
 	}
 	// A stride counts only if it is read whole, so they start small enough for a slow archive.
-	for end, stride := min(stretch.Through, h.position), uint64(1); end > stretch.After; stride = min(2*stride, recallStride) {
-		start := max(stretch.After, end-min(end, stride))
+	for end, stride := min(stretch.Through, h.position), uint64(1); end > max(stretch.After, h.ExpiredThrough); stride = min(2*stride, recallStride) {
+		start := max(stretch.After, h.ExpiredThrough, end-min(end, stride))
 		var entries []*tesselv1.Entry
 		if sealed := stopsAtSealed(func() {
 			v.checkedLinks(h, start, nil, func(link Link) bool {

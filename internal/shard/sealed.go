@@ -50,7 +50,7 @@ func (e *SealedError) isLost() bool { return e != nil && errors.Is(e.Cause, ErrL
 
 // MetLostHistory reports whether a listing of commitments was refused for what pb.Query.PassesOverLost would leave out.
 func MetLostHistory(err error) bool {
-	return err != nil && strings.Contains(err.Error(), ErrLost.Error())
+	return err != nil && (strings.Contains(err.Error(), ErrLost.Error()) || refusal.Is(err, refusal.Expired))
 }
 
 // history is what a machine knows of its shard's segments. A view that only answers queries has none.
@@ -144,7 +144,7 @@ func (m *Machine) beginBatch(batch *pb.Batch) {
 
 func (m *Machine) addSegment(segment *pb.Segment) {
 	m.history.add(segment)
-	m.write(segmentTable.key().number(m.history.files), segment)
+	m.write(segmentTable.key().number(m.history.files), m.dated(segment))
 	if segment.Level == 0 {
 		m.put(segmentTable.key(), encodeNumber(segment.Through))
 	}
@@ -168,9 +168,12 @@ func (v *view) blind(through uint64) (undo func()) {
 	return func() { v.history.blindThrough = before }
 }
 
-// linkAt returns the entry at a position that is not past the head. It returns false only to a machine that lacks it.
+// linkAt returns the entry at a position that is not past the head. It returns false only if that has expired, or to a machine that lacks it.
 // The entry's bytes are left out unless whole is set.
 func (v *view) linkAt(h *head, position uint64, whole bool) (link Link, found bool) {
+	if position <= h.ExpiredThrough {
+		return link, false
+	}
 	look := func() {
 		v.links(h, position-1, func(l Link) bool {
 			if link, found = (Link{Position: position, Hash: l.Hash}), true; whole {
@@ -252,6 +255,7 @@ func Tail(tables Reader, subject string) (after, uncovered uint64, err error) {
 		if uncovered = h.position - after; h.rare().ExactSnapshot != nil {
 			after = *h.rare().ExactSnapshot
 		}
+		after, uncovered = max(after, h.ExpiredThrough), min(uncovered, h.position-h.ExpiredThrough)
 	})
 	return after, uncovered, err
 }
@@ -280,6 +284,9 @@ func IsUnread(receipt *tesselv1.Receipt) bool {
 
 // repeats reports whether a step that is not past the head is in the journal already. One that asks for a lease changes the state if it is.
 func (m *Machine) repeats(h *head, link Link, step *pb.Step) bool {
+	if link.Position <= h.ExpiredThrough {
+		return m.savedBeforeExpiry(h, link)
+	}
 	if step.LeaseMs > 0 {
 		defer m.blind(math.MaxUint64)()
 	}

@@ -36,6 +36,10 @@ func (m *Machine) takeSnapshot(save *pb.SaveSnapshot) *tesselv1.Refusal {
 		return Retired(h.subject)
 	case snapshot.GetPosition() == 0:
 		return invalid("a snapshot needs a position")
+	case snapshot.Position <= h.ExpiredThrough:
+		return nil
+	case snapshot.Beginning:
+		return invalid("a beginning comes only with its span")
 	case snapshot.Checksum != chain.Checksum(snapshot.Data):
 		return invalid("the snapshot's data does not match its checksum")
 	case !m.hasHash(h, snapshot.Position, snapshot.Hash):

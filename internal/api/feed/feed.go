@@ -94,7 +94,7 @@ func (s Site) open(ctx context.Context, req *tesselv1.FollowFeedRequest) (_ *fol
 	asking.SetLimit(openingsAtOnce)
 	for i, place := range f.places {
 		asking.Go(func() error {
-			found, err := s.ask(ctx, uint32(i), &pb.Query{Query: &pb.Query_Feed{Feed: &pb.ReadFeed{After: place}}})
+			found, err := s.ask(ctx, uint32(i), &pb.Query{Query: &pb.Query_Feed{Feed: &pb.ReadFeed{After: place, FromOldest: req.Cursor == "" && !req.FromNow}}})
 			f.places[i], f.counts[i] = found.GetThrough(), found.GetCount()
 			return err
 		})

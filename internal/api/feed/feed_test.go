@@ -29,6 +29,8 @@ type history []shard.Link
 
 func kindOf(number int) string { return []string{"a", "ab", "b"}[number%3] }
 
+func (history) Expiry() *pb.ExpiryRow { return nil }
+
 func (h history) Count() uint64 { return uint64(len(h)) }
 
 func (h history) Feed(after uint64, visit func([]byte, shard.Link) bool) (uint64, error) {

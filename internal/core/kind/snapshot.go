@@ -18,3 +18,6 @@ func CheckSnapshot(k Kind, snapshot *tesselv1.Snapshot) error {
 	}
 	return nil
 }
+
+// IsStart reports whether a snapshot, which may be nil, has no entries before it. Such a one must never be passed over.
+func IsStart(snapshot *tesselv1.Snapshot) bool { return snapshot == nil || snapshot.Beginning }

@@ -608,8 +608,10 @@ type ShardReport struct {
 	// The name of the last of those segments, which tells them from those of another history.
 	LastSegment string `protobuf:"bytes,410,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
 	// The sum of all that the replica had written at the index, or 0 before batch format 4.
-	Trail         uint64  `protobuf:"fixed64,420,opt,name=trail,proto3" json:"trail,omitempty"`
-	Moment        *Moment `protobuf:"bytes,172,opt,name=moment,proto3" json:"moment,omitempty"`
+	Trail  uint64  `protobuf:"fixed64,420,opt,name=trail,proto3" json:"trail,omitempty"`
+	Moment *Moment `protobuf:"bytes,172,opt,name=moment,proto3" json:"moment,omitempty"`
+	// The entries up to this one have expired, so a backup needs no segment of those.
+	Floor         uint64 `protobuf:"varint,173,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +695,13 @@ func (x *ShardReport) GetMoment() *Moment {
 	return nil
 }
 
+func (x *ShardReport) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 // SegmentPart is a part of the file of a sealed segment.
 type SegmentPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -701,7 +710,7 @@ type SegmentPart struct {
 	Data   []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// It has no copy left, so no more of it follows.
 	Lost bool `protobuf:"varint,240,opt,name=lost,proto3" json:"lost,omitempty"`
-	// The name of digests that are left out. The other fields then make up a segment of one byte, which version 4 does not report as lost.
+	// The name of digests or of an expired segment that is left out. The other fields then make up a segment of one byte, which version 4 does not report as lost.
 	StandsFor     string `protobuf:"bytes,241,opt,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1520,7 +1529,7 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\abatches\x18\x01 \x03(\fR\abatches\"l\n" +
 	"\x03Cut\x120\n" +
 	"\x05taken\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x123\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\"\xe7\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\"\x84\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x1a\n" +
@@ -1528,7 +1537,8 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\barchived\x18\x04 \x01(\x04R\barchived\x12\"\n" +
 	"\flast_segment\x18\x9a\x03 \x01(\tR\vlastSegment\x12\x15\n" +
 	"\x05trail\x18\xa4\x03 \x01(\x06R\x05trail\x125\n" +
-	"\x06moment\x18\xac\x01 \x01(\v2\x16.tessel.cluster.MomentB\x04\xf8\xf3(\aR\x06moment\"\x88\x01\n" +
+	"\x06moment\x18\xac\x01 \x01(\v2\x16.tessel.cluster.MomentB\x04\xf8\xf3(\aR\x06moment\x12\x1b\n" +
+	"\x05floor\x18\xad\x01 \x01(\x04B\x04\xf8\xf3(\aR\x05floor\"\x88\x01\n" +
 	"\vSegmentPart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +

@@ -237,6 +237,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.LastSegment = m.LastSegment
 	r.Trail = m.Trail
 	r.Moment = m.Moment.CloneVT()
+	r.Floor = m.Floor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1038,6 +1039,13 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.Floor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Floor))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Moment != nil {
 		size, err := m.Moment.MarshalToSizedBufferVT(dAtA[:i])
@@ -2040,6 +2048,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	if m.Moment != nil {
 		l = m.Moment.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Floor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Floor))
 	}
 	l = len(m.LastSegment)
 	if l > 0 {
@@ -3599,6 +3610,25 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+			}
+			m.Floor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Floor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 410:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastSegment", wireType)
@@ -6936,6 +6966,25 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+			}
+			m.Floor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Floor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 410:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastSegment", wireType)

@@ -480,6 +480,8 @@ type Command struct {
 	//	*Command_KindChanges
 	//	*Command_FireTimer
 	//	*Command_GivenUpUnixMs
+	//	*Command_KeepHistory
+	//	*Command_Expire
 	//	*Command_Archived
 	//	*Command_Sending
 	//	*Command_KeyStep
@@ -719,6 +721,24 @@ func (x *Command) GetGivenUpUnixMs() int64 {
 	return 0
 }
 
+func (x *Command) GetKeepHistory() *KeepHistory {
+	if x != nil {
+		if x, ok := x.Command.(*Command_KeepHistory); ok {
+			return x.KeepHistory
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetExpire() *Expire {
+	if x != nil {
+		if x, ok := x.Command.(*Command_Expire); ok {
+			return x.Expire
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetArchived() uint64 {
 	if x != nil {
 		if x, ok := x.Command.(*Command_Archived); ok {
@@ -886,6 +906,14 @@ type Command_GivenUpUnixMs struct {
 	GivenUpUnixMs int64 `protobuf:"varint,172,opt,name=given_up_unix_ms,json=givenUpUnixMs,proto3,oneof"`
 }
 
+type Command_KeepHistory struct {
+	KeepHistory *KeepHistory `protobuf:"bytes,173,opt,name=keep_history,json=keepHistory,proto3,oneof"`
+}
+
+type Command_Expire struct {
+	Expire *Expire `protobuf:"bytes,174,opt,name=expire,proto3,oneof"`
+}
+
 type Command_Archived struct {
 	// This many of the shard's first segments were read back from the archive, and found sound.
 	Archived uint64 `protobuf:"varint,170,opt,name=archived,proto3,oneof"`
@@ -964,6 +992,10 @@ func (*Command_KindChanges) isCommand_Command() {}
 func (*Command_FireTimer) isCommand_Command() {}
 
 func (*Command_GivenUpUnixMs) isCommand_Command() {}
+
+func (*Command_KeepHistory) isCommand_Command() {}
+
+func (*Command_Expire) isCommand_Command() {}
 
 func (*Command_Archived) isCommand_Command() {}
 
@@ -3701,7 +3733,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x19tessel/cluster/jobs.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x1dtessel/cluster/timeline.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\x88\x06\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1btessel/cluster/expiry.proto\x1a\x1ctessel/cluster/history.proto\x1a\x19tessel/cluster/jobs.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x1dtessel/cluster/timeline.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\x88\x06\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -3739,7 +3771,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\x8b\r\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\x8d\x0e\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3762,7 +3794,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\fkind_changes\x18\x89\x01 \x01(\v2\x1b.tessel.cluster.KindChangesB\x04\xf8\xf3(\aH\x00R\vkindChanges\x12:\n" +
 	"\n" +
 	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimer\x120\n" +
-	"\x10given_up_unix_ms\x18\xac\x01 \x01(\x03B\x04\xf8\xf3(\aH\x00R\rgivenUpUnixMs\x12\x1d\n" +
+	"\x10given_up_unix_ms\x18\xac\x01 \x01(\x03B\x04\xf8\xf3(\aH\x00R\rgivenUpUnixMs\x12G\n" +
+	"\fkeep_history\x18\xad\x01 \x01(\v2\x1b.tessel.cluster.KeepHistoryB\x04\xf8\xf3(\aH\x00R\vkeepHistory\x127\n" +
+	"\x06expire\x18\xae\x01 \x01(\v2\x16.tessel.cluster.ExpireB\x04\xf8\xf3(\aH\x00R\x06expire\x12\x1d\n" +
 	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
 	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asending\x12;\n" +
 	"\bkey_step\x18\xa1\x01 \x01(\v2\x17.tessel.cluster.KeyStepB\x04\xf8\xf3(\x05H\x00R\akeyStep\x12.\n" +
@@ -4085,25 +4119,27 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Refusals)(nil),                         // 39: tessel.cluster.Refusals
 	(*LateMessageRule)(nil),                  // 40: tessel.cluster.LateMessageRule
 	(*Trial)(nil),                            // 41: tessel.cluster.Trial
-	(*KeyStep)(nil),                          // 42: tessel.cluster.KeyStep
-	(*LossRuling)(nil),                       // 43: tessel.cluster.LossRuling
-	(*tesselv1.SetRoomRuleRequest)(nil),      // 44: tessel.v1.SetRoomRuleRequest
-	(*tesselv1.Refusal)(nil),                 // 45: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),                // 46: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),                  // 47: tessel.v1.Report
-	(*tesselv1.Uptime)(nil),                  // 48: tessel.v1.Uptime
-	(*tesselv1.InboxItem)(nil),               // 49: tessel.v1.InboxItem
-	(*tesselv1.Retirement)(nil),              // 50: tessel.v1.Retirement
-	(*tesselv1.Host)(nil),                    // 51: tessel.v1.Host
-	(*tesselv1.FiredTimer)(nil),              // 52: tessel.v1.FiredTimer
-	(*Moment)(nil),                           // 53: tessel.cluster.Moment
-	(*tesselv1.Message)(nil),                 // 54: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),              // 55: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),                 // 56: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),           // 57: tessel.v1.DecisionToken
-	(*tesselv1.OvertakenRuling)(nil),         // 58: tessel.v1.OvertakenRuling
-	(*tesselv1.DiscardMessagesResponse)(nil), // 59: tessel.v1.DiscardMessagesResponse
-	(*tesselv1.DiscardMessagesRequest)(nil),  // 60: tessel.v1.DiscardMessagesRequest
+	(*KeepHistory)(nil),                      // 42: tessel.cluster.KeepHistory
+	(*Expire)(nil),                           // 43: tessel.cluster.Expire
+	(*KeyStep)(nil),                          // 44: tessel.cluster.KeyStep
+	(*LossRuling)(nil),                       // 45: tessel.cluster.LossRuling
+	(*tesselv1.SetRoomRuleRequest)(nil),      // 46: tessel.v1.SetRoomRuleRequest
+	(*tesselv1.Refusal)(nil),                 // 47: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),                // 48: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),                  // 49: tessel.v1.Report
+	(*tesselv1.Uptime)(nil),                  // 50: tessel.v1.Uptime
+	(*tesselv1.InboxItem)(nil),               // 51: tessel.v1.InboxItem
+	(*tesselv1.Retirement)(nil),              // 52: tessel.v1.Retirement
+	(*tesselv1.Host)(nil),                    // 53: tessel.v1.Host
+	(*tesselv1.FiredTimer)(nil),              // 54: tessel.v1.FiredTimer
+	(*Moment)(nil),                           // 55: tessel.cluster.Moment
+	(*tesselv1.Message)(nil),                 // 56: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),              // 57: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),                 // 58: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),           // 59: tessel.v1.DecisionToken
+	(*tesselv1.OvertakenRuling)(nil),         // 60: tessel.v1.OvertakenRuling
+	(*tesselv1.DiscardMessagesResponse)(nil), // 61: tessel.v1.DiscardMessagesResponse
+	(*tesselv1.DiscardMessagesRequest)(nil),  // 62: tessel.v1.DiscardMessagesRequest
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
 	33, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
@@ -4133,58 +4169,60 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	41, // 24: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
 	8,  // 25: tessel.cluster.Command.kind_changes:type_name -> tessel.cluster.KindChanges
 	17, // 26: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	28, // 27: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
-	42, // 28: tessel.cluster.Command.key_step:type_name -> tessel.cluster.KeyStep
-	43, // 29: tessel.cluster.Command.loss_ruling:type_name -> tessel.cluster.LossRuling
-	44, // 30: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
-	14, // 31: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	45, // 32: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
-	46, // 33: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	47, // 34: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	48, // 35: tessel.cluster.Upload.sent:type_name -> tessel.v1.Uptime
-	46, // 36: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	9,  // 37: tessel.cluster.KindChanges.changes:type_name -> tessel.cluster.KindChange
-	49, // 38: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	14, // 39: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	11, // 40: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	45, // 41: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	14, // 42: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	50, // 43: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
-	14, // 44: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
-	51, // 45: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
-	52, // 46: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	11, // 47: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	25, // 48: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	23, // 49: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	22, // 50: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	25, // 51: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
-	53, // 52: tessel.cluster.Parcels.from_moment:type_name -> tessel.cluster.Moment
-	21, // 53: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	25, // 54: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	54, // 55: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	55, // 56: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	53, // 57: tessel.cluster.Delivered.to_moment:type_name -> tessel.cluster.Moment
-	0,  // 58: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	45, // 59: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	56, // 60: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	26, // 61: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	21, // 62: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	57, // 63: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	35, // 64: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	24, // 65: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	58, // 66: tessel.cluster.Result.unrecorded_rulings:type_name -> tessel.v1.OvertakenRuling
-	59, // 67: tessel.cluster.Result.discarded:type_name -> tessel.v1.DiscardMessagesResponse
-	29, // 68: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	30, // 69: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	31, // 70: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	25, // 71: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	60, // 72: tessel.cluster.DiscardMessages.request:type_name -> tessel.v1.DiscardMessagesRequest
-	14, // 73: tessel.cluster.DiscardMessages.validity:type_name -> tessel.cluster.Validity
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	42, // 27: tessel.cluster.Command.keep_history:type_name -> tessel.cluster.KeepHistory
+	43, // 28: tessel.cluster.Command.expire:type_name -> tessel.cluster.Expire
+	28, // 29: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	44, // 30: tessel.cluster.Command.key_step:type_name -> tessel.cluster.KeyStep
+	45, // 31: tessel.cluster.Command.loss_ruling:type_name -> tessel.cluster.LossRuling
+	46, // 32: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
+	14, // 33: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	47, // 34: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	48, // 35: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	49, // 36: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	50, // 37: tessel.cluster.Upload.sent:type_name -> tessel.v1.Uptime
+	48, // 38: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	9,  // 39: tessel.cluster.KindChanges.changes:type_name -> tessel.cluster.KindChange
+	51, // 40: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	14, // 41: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	11, // 42: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	47, // 43: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	14, // 44: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	52, // 45: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
+	14, // 46: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
+	53, // 47: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
+	54, // 48: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	11, // 49: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	25, // 50: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	23, // 51: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	22, // 52: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	25, // 53: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
+	55, // 54: tessel.cluster.Parcels.from_moment:type_name -> tessel.cluster.Moment
+	21, // 55: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	25, // 56: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	56, // 57: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	57, // 58: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	55, // 59: tessel.cluster.Delivered.to_moment:type_name -> tessel.cluster.Moment
+	0,  // 60: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	47, // 61: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	58, // 62: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	26, // 63: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	21, // 64: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	59, // 65: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	35, // 66: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	24, // 67: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	60, // 68: tessel.cluster.Result.unrecorded_rulings:type_name -> tessel.v1.OvertakenRuling
+	61, // 69: tessel.cluster.Result.discarded:type_name -> tessel.v1.DiscardMessagesResponse
+	29, // 70: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	30, // 71: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	31, // 72: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	25, // 73: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	62, // 74: tessel.cluster.DiscardMessages.request:type_name -> tessel.v1.DiscardMessagesRequest
+	14, // 75: tessel.cluster.DiscardMessages.validity:type_name -> tessel.cluster.Validity
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -4193,6 +4231,7 @@ func file_tessel_cluster_command_proto_init() {
 		return
 	}
 	file_tessel_cluster_compare_proto_init()
+	file_tessel_cluster_expiry_proto_init()
 	file_tessel_cluster_history_proto_init()
 	file_tessel_cluster_jobs_proto_init()
 	file_tessel_cluster_loss_proto_init()
@@ -4222,6 +4261,8 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_KindChanges)(nil),
 		(*Command_FireTimer)(nil),
 		(*Command_GivenUpUnixMs)(nil),
+		(*Command_KeepHistory)(nil),
+		(*Command_Expire)(nil),
 		(*Command_Archived)(nil),
 		(*Command_Sending)(nil),
 		(*Command_KeyStep)(nil),

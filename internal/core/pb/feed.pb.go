@@ -7,6 +7,7 @@
 package pb
 
 import (
+	_ "github.com/tessel-freight/tessel/api/tesselv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -83,7 +84,9 @@ type ReadFeed struct {
 	After *FeedPlace `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	Kinds []string   `protobuf:"bytes,2,rep,name=kinds,proto3" json:"kinds,omitempty"`
 	// The most entries to give. With 0 the place is only checked.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// With the place before the first entry: the reader has no cursor, and starts at the oldest entry that is left.
+	FromOldest    bool `protobuf:"varint,4,opt,name=from_oldest,json=fromOldest,proto3" json:"from_oldest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +140,13 @@ func (x *ReadFeed) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ReadFeed) GetFromOldest() bool {
+	if x != nil {
+		return x.FromOldest
+	}
+	return false
 }
 
 type FeedPart struct {
@@ -275,14 +285,16 @@ var File_tessel_cluster_feed_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/feed.proto\x12\x0etessel.cluster\"9\n" +
+	"\x19tessel/cluster/feed.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/since.proto\"9\n" +
 	"\tFeedPlace\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05check\x18\x02 \x01(\x06R\x05check\"g\n" +
+	"\x05check\x18\x02 \x01(\x06R\x05check\"\x92\x01\n" +
 	"\bReadFeed\x12/\n" +
 	"\x05after\x18\x01 \x01(\v2\x19.tessel.cluster.FeedPlaceR\x05after\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\tR\x05kinds\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa1\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12)\n" +
+	"\vfrom_oldest\x18\x04 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\n" +
+	"fromOldest\"\xa1\x01\n" +
 	"\bFeedPart\x12.\n" +
 	"\x05items\x18\x01 \x03(\v2\x18.tessel.cluster.FeedItemR\x05items\x123\n" +
 	"\athrough\x18\x02 \x01(\v2\x19.tessel.cluster.FeedPlaceR\athrough\x12\x14\n" +

@@ -32,8 +32,11 @@ type Segment struct {
 	After   uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	Through uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	// The file's size and SHA-256.
-	Bytes         int64  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Hash          []byte `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	Bytes int64  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Hash  []byte `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	// In the row of a segment of entries: the shard's clocks when it was sealed.
+	SealedClockMs uint64 `protobuf:"varint,6,opt,name=sealed_clock_ms,json=sealedClockMs,proto3" json:"sealed_clock_ms,omitempty"`
+	SealedUnixMs  int64  `protobuf:"varint,7,opt,name=sealed_unix_ms,json=sealedUnixMs,proto3" json:"sealed_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +104,20 @@ func (x *Segment) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *Segment) GetSealedClockMs() uint64 {
+	if x != nil {
+		return x.SealedClockMs
+	}
+	return 0
+}
+
+func (x *Segment) GetSealedUnixMs() int64 {
+	if x != nil {
+		return x.SealedUnixMs
+	}
+	return 0
 }
 
 // Excerpt is some consecutive entries of a journal, which a command needs and a replica may not have.
@@ -785,13 +802,15 @@ var File_tessel_cluster_history_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/history.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/since.proto\"y\n" +
+	"\x1ctessel/cluster/history.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/since.proto\"\xd3\x01\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x12\n" +
-	"\x04hash\x18\x05 \x01(\fR\x04hash\"\xbb\x01\n" +
+	"\x04hash\x18\x05 \x01(\fR\x04hash\x12,\n" +
+	"\x0fsealed_clock_ms\x18\x06 \x01(\x04B\x04\xf8\xf3(\aR\rsealedClockMs\x12*\n" +
+	"\x0esealed_unix_ms\x18\a \x01(\x03B\x04\xf8\xf3(\aR\fsealedUnixMs\"\xbb\x01\n" +
 	"\aExcerpt\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +

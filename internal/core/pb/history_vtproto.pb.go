@@ -30,6 +30,8 @@ func (m *Segment) CloneVT() *Segment {
 	r.After = m.After
 	r.Through = m.Through
 	r.Bytes = m.Bytes
+	r.SealedClockMs = m.SealedClockMs
+	r.SealedUnixMs = m.SealedUnixMs
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -326,6 +328,16 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SealedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealedUnixMs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.SealedClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealedClockMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Hash) > 0 {
 		i -= len(m.Hash)
@@ -1009,6 +1021,12 @@ func (m *Segment) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SealedClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SealedClockMs))
+	}
+	if m.SealedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SealedUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1433,6 +1451,44 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				m.Hash = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedClockMs", wireType)
+			}
+			m.SealedClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedClockMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedUnixMs", wireType)
+			}
+			m.SealedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3085,6 +3141,44 @@ func (m *Segment) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Hash = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedClockMs", wireType)
+			}
+			m.SealedClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedClockMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedUnixMs", wireType)
+			}
+			m.SealedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

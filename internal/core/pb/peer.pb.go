@@ -109,8 +109,9 @@ type Presence struct {
 	Era     uint64   `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
 	Lineage *Lineage `protobuf:"bytes,200,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// A restarted replica needs a map that names this lifetime (Server.boot).
-	AwaitsMap    bool          `protobuf:"varint,201,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
-	Abandonments *Abandonments `protobuf:"bytes,202,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
+	AwaitsMap     bool          `protobuf:"varint,201,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
+	HistoryExpiry *ExpiryReport `protobuf:"bytes,172,opt,name=history_expiry,json=historyExpiry,proto3" json:"history_expiry,omitempty"`
+	Abandonments  *Abandonments `protobuf:"bytes,202,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
 	// It read those from its disk, and has heard of no leader since.
 	Dormant bool `protobuf:"varint,433,opt,name=dormant,proto3" json:"dormant,omitempty"`
 	// A hash of the system of each target of the built-in kind, and of each other action as KIND/ACTION.
@@ -489,6 +490,13 @@ func (x *Presence) GetAwaitsMap() bool {
 		return x.AwaitsMap
 	}
 	return false
+}
+
+func (x *Presence) GetHistoryExpiry() *ExpiryReport {
+	if x != nil {
+		return x.HistoryExpiry
+	}
+	return nil
 }
 
 func (x *Presence) GetAbandonments() *Abandonments {
@@ -1800,7 +1808,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xc1\x18\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1btessel/cluster/expiry.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\x91\x19\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1856,7 +1864,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x03era\x18( \x01(\x04R\x03era\x122\n" +
 	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\x12\x1e\n" +
 	"\n" +
-	"awaits_map\x18\xc9\x01 \x01(\bR\tawaitsMap\x12A\n" +
+	"awaits_map\x18\xc9\x01 \x01(\bR\tawaitsMap\x12N\n" +
+	"\x0ehistory_expiry\x18\xac\x01 \x01(\v2\x1c.tessel.cluster.ExpiryReportB\b\xf8\xf3(\a\x80\xf4(\x01R\rhistoryExpiry\x12A\n" +
 	"\fabandonments\x18\xca\x01 \x01(\v2\x1c.tessel.cluster.AbandonmentsR\fabandonments\x12#\n" +
 	"\adormant\x18\xb1\x03 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\adormant\x12J\n" +
 	"\atargets\x18\x93\x02 \x03(\v2%.tessel.cluster.Presence.TargetsEntryB\b\xf8\xf3(\x06\x80\xf4(\x01R\atargets\x12N\n" +
@@ -2046,18 +2055,19 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	(tesselv1.HostClass)(0),        // 27: tessel.v1.HostClass
 	(*tesselv1.HostStatus)(nil),    // 28: tessel.v1.HostStatus
 	(*Lineage)(nil),                // 29: tessel.cluster.Lineage
-	(*KeyRules)(nil),               // 30: tessel.cluster.KeyRules
-	(*tesselv1.Code)(nil),          // 31: tessel.v1.Code
-	(*HistoryReport)(nil),          // 32: tessel.cluster.HistoryReport
-	(*tesselv1.Unreadable)(nil),    // 33: tessel.v1.Unreadable
-	(*tesselv1.ArchiveStatus)(nil), // 34: tessel.v1.ArchiveStatus
-	(*Query)(nil),                  // 35: tessel.cluster.Query
-	(*Result)(nil),                 // 36: tessel.cluster.Result
-	(*Answer)(nil),                 // 37: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil),   // 38: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),       // 39: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),     // 40: tessel.v1.ShardLoss
-	(*GroupReport)(nil),            // 41: tessel.cluster.GroupReport
+	(*ExpiryReport)(nil),           // 30: tessel.cluster.ExpiryReport
+	(*KeyRules)(nil),               // 31: tessel.cluster.KeyRules
+	(*tesselv1.Code)(nil),          // 32: tessel.v1.Code
+	(*HistoryReport)(nil),          // 33: tessel.cluster.HistoryReport
+	(*tesselv1.Unreadable)(nil),    // 34: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 35: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 36: tessel.cluster.Query
+	(*Result)(nil),                 // 37: tessel.cluster.Result
+	(*Answer)(nil),                 // 38: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 39: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 40: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 41: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 42: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
 	27, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
@@ -2069,42 +2079,43 @@ var file_tessel_cluster_peer_proto_depIdxs = []int32{
 	21, // 6: tessel.cluster.Presence.verdicts:type_name -> tessel.cluster.Presence.VerdictsEntry
 	22, // 7: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
 	29, // 8: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
-	12, // 9: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
-	23, // 10: tessel.cluster.Presence.targets:type_name -> tessel.cluster.Presence.TargetsEntry
-	24, // 11: tessel.cluster.Presence.key_homes:type_name -> tessel.cluster.Presence.KeyHomesEntry
-	30, // 12: tessel.cluster.Presence.key_rules:type_name -> tessel.cluster.KeyRules
-	16, // 13: tessel.cluster.Presence.paces:type_name -> tessel.cluster.Pace
-	31, // 14: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
-	32, // 15: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
-	33, // 16: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	34, // 17: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
-	1,  // 18: tessel.cluster.Presence.worker_commands:type_name -> tessel.cluster.WorkerCommands
-	2,  // 19: tessel.cluster.Presence.expiry:type_name -> tessel.cluster.Expiry
-	6,  // 20: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	35, // 21: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	5,  // 22: tessel.cluster.Ask.piece:type_name -> tessel.cluster.StatePiece
-	6,  // 23: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	36, // 24: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	37, // 25: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	5,  // 26: tessel.cluster.Reply.piece:type_name -> tessel.cluster.StatePiece
-	6,  // 27: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	38, // 28: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	8,  // 29: tessel.cluster.Forward.more:type_name -> tessel.cluster.Forward
-	6,  // 30: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	39, // 31: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	9,  // 32: tessel.cluster.Return.more:type_name -> tessel.cluster.Return
-	12, // 33: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
-	0,  // 34: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
-	40, // 35: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	25, // 36: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
-	26, // 37: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
-	3,  // 38: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
-	41, // 39: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	30, // 9: tessel.cluster.Presence.history_expiry:type_name -> tessel.cluster.ExpiryReport
+	12, // 10: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
+	23, // 11: tessel.cluster.Presence.targets:type_name -> tessel.cluster.Presence.TargetsEntry
+	24, // 12: tessel.cluster.Presence.key_homes:type_name -> tessel.cluster.Presence.KeyHomesEntry
+	31, // 13: tessel.cluster.Presence.key_rules:type_name -> tessel.cluster.KeyRules
+	16, // 14: tessel.cluster.Presence.paces:type_name -> tessel.cluster.Pace
+	32, // 15: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
+	33, // 16: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
+	34, // 17: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	35, // 18: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	1,  // 19: tessel.cluster.Presence.worker_commands:type_name -> tessel.cluster.WorkerCommands
+	2,  // 20: tessel.cluster.Presence.expiry:type_name -> tessel.cluster.Expiry
+	6,  // 21: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	36, // 22: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	5,  // 23: tessel.cluster.Ask.piece:type_name -> tessel.cluster.StatePiece
+	6,  // 24: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	37, // 25: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	38, // 26: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	5,  // 27: tessel.cluster.Reply.piece:type_name -> tessel.cluster.StatePiece
+	6,  // 28: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	39, // 29: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	8,  // 30: tessel.cluster.Forward.more:type_name -> tessel.cluster.Forward
+	6,  // 31: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	40, // 32: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	9,  // 33: tessel.cluster.Return.more:type_name -> tessel.cluster.Return
+	12, // 34: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
+	0,  // 35: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
+	41, // 36: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	25, // 37: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
+	26, // 38: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
+	3,  // 39: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
+	42, // 40: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -2113,6 +2124,7 @@ func file_tessel_cluster_peer_proto_init() {
 		return
 	}
 	file_tessel_cluster_command_proto_init()
+	file_tessel_cluster_expiry_proto_init()
 	file_tessel_cluster_history_proto_init()
 	file_tessel_cluster_key_rules_proto_init()
 	file_tessel_cluster_query_proto_init()

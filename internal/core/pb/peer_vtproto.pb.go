@@ -55,6 +55,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.Era = m.Era
 	r.Lineage = m.Lineage.CloneVT()
 	r.AwaitsMap = m.AwaitsMap
+	r.HistoryExpiry = m.HistoryExpiry.CloneVT()
 	r.Abandonments = m.Abandonments.CloneVT()
 	r.Dormant = m.Dormant
 	r.KeyRules = m.KeyRules.CloneVT()
@@ -971,6 +972,18 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.HistoryExpiry != nil {
+		size, err := m.HistoryExpiry.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Archive != nil {
 		if vtmsg, ok := interface{}(m.Archive).(interface {
@@ -2849,6 +2862,10 @@ func (m *Presence) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.Archive)
 		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HistoryExpiry != nil {
+		l = m.HistoryExpiry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.DiedOnTrial) > 0 {
@@ -4964,6 +4981,42 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Archive); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryExpiry", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HistoryExpiry == nil {
+				m.HistoryExpiry = &ExpiryReport{}
+			}
+			if err := m.HistoryExpiry.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 180:
@@ -10607,6 +10660,42 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Archive); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryExpiry", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HistoryExpiry == nil {
+				m.HistoryExpiry = &ExpiryReport{}
+			}
+			if err := m.HistoryExpiry.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 180:

@@ -47,6 +47,7 @@ type Query struct {
 	//	*Query_Loss
 	//	*Query_Timeline
 	//	*Query_Seen
+	//	*Query_Expire
 	//	*Query_Parked
 	//	*Query_Run
 	//	*Query_AtWork
@@ -297,6 +298,15 @@ func (x *Query) GetSeen() string {
 	return ""
 }
 
+func (x *Query) GetExpire() *Expire {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Expire); ok {
+			return x.Expire
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetParked() *tesselv1.ListParkedRequest {
 	if x != nil {
 		if x, ok := x.Query.(*Query_Parked); ok {
@@ -509,6 +519,11 @@ type Query_Seen struct {
 	Seen string `protobuf:"bytes,173,opt,name=seen,proto3,oneof"`
 }
 
+type Query_Expire struct {
+	// A host that has the kind adds the state to its one beginning, and saves it. No shard answers this.
+	Expire *Expire `protobuf:"bytes,174,opt,name=expire,proto3,oneof"`
+}
+
 type Query_Parked struct {
 	// Lists this shard only.
 	Parked *tesselv1.ListParkedRequest `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
@@ -578,6 +593,8 @@ func (*Query_Timeline) isQuery_Query() {}
 
 func (*Query_Seen) isQuery_Query() {}
 
+func (*Query_Expire) isQuery_Query() {}
+
 func (*Query_Parked) isQuery_Query() {}
 
 func (*Query_Run) isQuery_Query() {}
@@ -626,6 +643,8 @@ type Answer struct {
 	Validity *Validity `protobuf:"bytes,13,opt,name=validity,proto3" json:"validity,omitempty"`
 	// With a commitment in doubt: the shard has subjects from before format 4, so its handed_back may be unset wrongly.
 	HandBacksUnnoted bool `protobuf:"varint,14,opt,name=hand_backs_unnoted,json=handBacksUnnoted,proto3" json:"hand_backs_unnoted,omitempty"`
+	// With a listing of commitments: it has passed some whose entries have expired.
+	PassedExpired bool `protobuf:"varint,175,opt,name=passed_expired,json=passedExpired,proto3" json:"passed_expired,omitempty"`
 	// With a commitment: as in its row.
 	Reassured bool `protobuf:"varint,671,opt,name=reassured,proto3" json:"reassured,omitempty"`
 	// With a commitment that may take a report or a ruling: the format by which its shard would judge that. Servers before version 6 leave it out.
@@ -932,6 +951,13 @@ func (x *Answer) GetValidity() *Validity {
 func (x *Answer) GetHandBacksUnnoted() bool {
 	if x != nil {
 		return x.HandBacksUnnoted
+	}
+	return false
+}
+
+func (x *Answer) GetPassedExpired() bool {
+	if x != nil {
+		return x.PassedExpired
 	}
 	return false
 }
@@ -1310,7 +1336,9 @@ type Load struct {
 	// The asker's, unless that is a tractor.
 	Run uint64 `protobuf:"fixed64,103,opt,name=run,proto3" json:"run,omitempty"`
 	// The image needs nothing but kind_changes.
-	ChangesOnly   bool `protobuf:"varint,370,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	ChangesOnly bool `protobuf:"varint,370,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	// If not 0, the tail need not go past this position.
+	Through       uint64 `protobuf:"varint,172,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1392,6 +1420,13 @@ func (x *Load) GetChangesOnly() bool {
 		return x.ChangesOnly
 	}
 	return false
+}
+
+func (x *Load) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
 }
 
 type Image struct {
@@ -3166,7 +3201,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x19tessel/cluster/jobs.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x1dtessel/cluster/timeline.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\xd3\r\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1btessel/cluster/expiry.proto\x1a\x19tessel/cluster/feed.proto\x1a\x19tessel/cluster/jobs.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x1dtessel/cluster/timeline.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\x8c\x0e\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -3189,7 +3224,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\tused_keys\x18\xca\x01 \x01(\v2\x1f.tessel.cluster.IdempotencyKeysB\x04\xf8\xf3(\x06H\x00R\busedKeys\x124\n" +
 	"\x04loss\x18\xae\x03 \x01(\v2\x17.tessel.cluster.AskLossB\x04\xf8\xf3(\aH\x00R\x04loss\x12#\n" +
 	"\btimeline\x18\xac\x01 \x01(\bB\x04\xf8\xf3(\aH\x00R\btimeline\x12\x1b\n" +
-	"\x04seen\x18\xad\x01 \x01(\tB\x04\xf8\xf3(\aH\x00R\x04seen\x126\n" +
+	"\x04seen\x18\xad\x01 \x01(\tB\x04\xf8\xf3(\aH\x00R\x04seen\x127\n" +
+	"\x06expire\x18\xae\x01 \x01(\v2\x16.tessel.cluster.ExpireB\x04\xf8\xf3(\aH\x00R\x06expire\x126\n" +
 	"\x06parked\x187 \x01(\v2\x1c.tessel.v1.ListParkedRequestH\x00R\x06parked\x12\x12\n" +
 	"\x03run\x182 \x01(\x06H\x00R\x03run\x124\n" +
 	"\aat_work\x186 \x01(\v2\x19.tessel.cluster.AskAtWorkH\x00R\x06atWork\x12!\n" +
@@ -3207,7 +3243,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\fwithout_data\x18\x9e\x05 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\vwithoutData\x12)\n" +
 	"\rasks_if_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\vasksIfStale\x123\n" +
 	"\x10asks_about_dates\x18\xb3\x03 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\x0easksAboutDatesB\a\n" +
-	"\x05query\"\xac\x0e\n" +
+	"\x05query\"\xda\x0e\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -3240,7 +3276,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vsettlements\x18\x84\x02 \x01(\v2\x1b.tessel.cluster.SettlementsH\x00R\vsettlements\x126\n" +
 	"\x05state\x18\xe8\x02 \x01(\v2\x17.tessel.v1.SubjectStateB\x04\xf8\xf3(\x05H\x00R\x05state\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12,\n" +
-	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnoted\x12'\n" +
+	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnoted\x12,\n" +
+	"\x0epassed_expired\x18\xaf\x01 \x01(\bB\x04\xf8\xf3(\aR\rpassedExpired\x12'\n" +
 	"\treassured\x18\x9f\x05 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\treassured\x12&\n" +
 	"\tjudged_by\x18\x9e\x05 \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\bjudgedBy\x12,\n" +
 	"\fmay_be_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06H\x01R\n" +
@@ -3265,7 +3302,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\ftractor_boot\x18\xcb\x01 \x01(\x06R\vtractorBoot\x12\x1c\n" +
 	"\tlinked_to\x18\xcc\x01 \x01(\tR\blinkedTo\x12\x17\n" +
 	"\x06holder\x18\xcd\x01 \x01(\x06R\x06holder\x12(\n" +
-	"\x04runs\x18\xce\x01 \x03(\v2\x13.tessel.cluster.RunR\x04runs\"\xdb\x01\n" +
+	"\x04runs\x18\xce\x01 \x03(\v2\x13.tessel.cluster.RunR\x04runs\"\xfc\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +
 	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\x12\x14\n" +
@@ -3275,7 +3312,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vevents_only\x18f \x01(\bR\n" +
 	"eventsOnly\x12\x10\n" +
 	"\x03run\x18g \x01(\x06R\x03run\x12(\n" +
-	"\fchanges_only\x18\xf2\x02 \x01(\bB\x04\xf8\xf3(\aR\vchangesOnly\"\x99\x06\n" +
+	"\fchanges_only\x18\xf2\x02 \x01(\bB\x04\xf8\xf3(\aR\vchangesOnly\x12\x1f\n" +
+	"\athrough\x18\xac\x01 \x01(\x04B\x04\xf8\xf3(\aR\athrough\"\x99\x06\n" +
 	"\x05Image\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -3488,36 +3526,37 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*ReadFeed)(nil),                        // 33: tessel.cluster.ReadFeed
 	(*KeyHolder)(nil),                       // 34: tessel.cluster.KeyHolder
 	(*AskLoss)(nil),                         // 35: tessel.cluster.AskLoss
-	(*tesselv1.ListParkedRequest)(nil),      // 36: tessel.v1.ListParkedRequest
-	(*tesselv1.GetStateRequest)(nil),        // 37: tessel.v1.GetStateRequest
-	(*tesselv1.Refusal)(nil),                // 38: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 39: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 40: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 41: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 42: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 43: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 44: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 45: tessel.cluster.FeedPart
-	(*HolderWord)(nil),                      // 46: tessel.cluster.HolderWord
-	(*tesselv1.Loss)(nil),                   // 47: tessel.v1.Loss
-	(*Timeline)(nil),                        // 48: tessel.cluster.Timeline
-	(*Moments)(nil),                         // 49: tessel.cluster.Moments
-	(*tesselv1.ParkedPage)(nil),             // 50: tessel.v1.ParkedPage
-	(*tesselv1.SiteStatus)(nil),             // 51: tessel.v1.SiteStatus
-	(*tesselv1.SubjectState)(nil),           // 52: tessel.v1.SubjectState
-	(*Validity)(nil),                        // 53: tessel.cluster.Validity
-	(*tesselv1.Receipt)(nil),                // 54: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 55: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 56: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 57: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 58: tessel.v1.Host
-	(*Trial)(nil),                           // 59: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 60: tessel.v1.Form
-	(*KindChanges)(nil),                     // 61: tessel.cluster.KindChanges
-	(*LabelsRow)(nil),                       // 62: tessel.cluster.LabelsRow
-	(*tesselv1.InboxItem)(nil),              // 63: tessel.v1.InboxItem
-	(*KeyRules)(nil),                        // 64: tessel.cluster.KeyRules
-	(*tesselv1.RequestID)(nil),              // 65: tessel.v1.RequestID
+	(*Expire)(nil),                          // 36: tessel.cluster.Expire
+	(*tesselv1.ListParkedRequest)(nil),      // 37: tessel.v1.ListParkedRequest
+	(*tesselv1.GetStateRequest)(nil),        // 38: tessel.v1.GetStateRequest
+	(*tesselv1.Refusal)(nil),                // 39: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 40: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 41: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 42: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 43: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 44: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 45: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 46: tessel.cluster.FeedPart
+	(*HolderWord)(nil),                      // 47: tessel.cluster.HolderWord
+	(*tesselv1.Loss)(nil),                   // 48: tessel.v1.Loss
+	(*Timeline)(nil),                        // 49: tessel.cluster.Timeline
+	(*Moments)(nil),                         // 50: tessel.cluster.Moments
+	(*tesselv1.ParkedPage)(nil),             // 51: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 52: tessel.v1.SiteStatus
+	(*tesselv1.SubjectState)(nil),           // 53: tessel.v1.SubjectState
+	(*Validity)(nil),                        // 54: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 55: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 56: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 57: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 58: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 59: tessel.v1.Host
+	(*Trial)(nil),                           // 60: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 61: tessel.v1.Form
+	(*KindChanges)(nil),                     // 62: tessel.cluster.KindChanges
+	(*LabelsRow)(nil),                       // 63: tessel.cluster.LabelsRow
+	(*tesselv1.InboxItem)(nil),              // 64: tessel.v1.InboxItem
+	(*KeyRules)(nil),                        // 65: tessel.cluster.KeyRules
+	(*tesselv1.RequestID)(nil),              // 66: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	26, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -3538,81 +3577,82 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	34, // 15: tessel.cluster.Query.holder:type_name -> tessel.cluster.KeyHolder
 	24, // 16: tessel.cluster.Query.used_keys:type_name -> tessel.cluster.IdempotencyKeys
 	35, // 17: tessel.cluster.Query.loss:type_name -> tessel.cluster.AskLoss
-	36, // 18: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
-	20, // 19: tessel.cluster.Query.at_work:type_name -> tessel.cluster.AskAtWork
-	21, // 20: tessel.cluster.Query.settlements:type_name -> tessel.cluster.WatchSettlements
-	37, // 21: tessel.cluster.Query.state:type_name -> tessel.v1.GetStateRequest
-	38, // 22: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	39, // 23: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	40, // 24: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 25: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	41, // 26: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	42, // 27: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 28: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 29: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 30: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	43, // 31: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 32: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	16, // 33: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	18, // 34: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
-	44, // 35: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	45, // 36: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	14, // 37: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
-	46, // 38: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
-	24, // 39: tessel.cluster.Answer.used_keys:type_name -> tessel.cluster.IdempotencyKeys
-	47, // 40: tessel.cluster.Answer.loss:type_name -> tessel.v1.Loss
-	48, // 41: tessel.cluster.Answer.timeline:type_name -> tessel.cluster.Timeline
-	49, // 42: tessel.cluster.Answer.seen:type_name -> tessel.cluster.Moments
-	50, // 43: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
-	6,  // 44: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	51, // 45: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	22, // 46: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
-	52, // 47: tessel.cluster.Answer.state:type_name -> tessel.v1.SubjectState
-	53, // 48: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
-	54, // 49: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	38, // 50: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	6,  // 51: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
-	5,  // 52: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	55, // 53: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	56, // 54: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	41, // 55: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	57, // 56: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 57: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	58, // 58: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
-	59, // 59: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	60, // 60: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	61, // 61: tessel.cluster.Image.kind_changes:type_name -> tessel.cluster.KindChanges
-	62, // 62: tessel.cluster.Image.labels:type_name -> tessel.cluster.LabelsRow
-	6,  // 63: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	58, // 64: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	63, // 65: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	6,  // 66: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
-	64, // 67: tessel.cluster.Standing.key_rules:type_name -> tessel.cluster.KeyRules
-	5,  // 68: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 69: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	41, // 70: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 71: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	6,  // 72: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	6,  // 73: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
-	60, // 74: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 75: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 76: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 77: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	25, // 78: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
-	23, // 79: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	65, // 80: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
-	65, // 81: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 82: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	19, // 83: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
-	65, // 84: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	54, // 85: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	29, // 86: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	41, // 87: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	36, // 18: tessel.cluster.Query.expire:type_name -> tessel.cluster.Expire
+	37, // 19: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
+	20, // 20: tessel.cluster.Query.at_work:type_name -> tessel.cluster.AskAtWork
+	21, // 21: tessel.cluster.Query.settlements:type_name -> tessel.cluster.WatchSettlements
+	38, // 22: tessel.cluster.Query.state:type_name -> tessel.v1.GetStateRequest
+	39, // 23: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	40, // 24: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	41, // 25: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 26: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	42, // 27: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	43, // 28: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 29: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 30: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 31: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	44, // 32: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 33: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	16, // 34: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	18, // 35: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
+	45, // 36: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	46, // 37: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	14, // 38: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
+	47, // 39: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
+	24, // 40: tessel.cluster.Answer.used_keys:type_name -> tessel.cluster.IdempotencyKeys
+	48, // 41: tessel.cluster.Answer.loss:type_name -> tessel.v1.Loss
+	49, // 42: tessel.cluster.Answer.timeline:type_name -> tessel.cluster.Timeline
+	50, // 43: tessel.cluster.Answer.seen:type_name -> tessel.cluster.Moments
+	51, // 44: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	6,  // 45: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	52, // 46: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	22, // 47: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
+	53, // 48: tessel.cluster.Answer.state:type_name -> tessel.v1.SubjectState
+	54, // 49: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	55, // 50: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	39, // 51: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	6,  // 52: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
+	5,  // 53: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	56, // 54: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	57, // 55: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	42, // 56: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	58, // 57: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 58: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	59, // 59: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
+	60, // 60: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	61, // 61: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	62, // 62: tessel.cluster.Image.kind_changes:type_name -> tessel.cluster.KindChanges
+	63, // 63: tessel.cluster.Image.labels:type_name -> tessel.cluster.LabelsRow
+	6,  // 64: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	59, // 65: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	64, // 66: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	6,  // 67: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
+	65, // 68: tessel.cluster.Standing.key_rules:type_name -> tessel.cluster.KeyRules
+	5,  // 69: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 70: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	42, // 71: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 72: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	6,  // 73: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
+	6,  // 74: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
+	61, // 75: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 76: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 77: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 78: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	25, // 79: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 80: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	66, // 81: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
+	66, // 82: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 83: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	19, // 84: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
+	66, // 85: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	55, // 86: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	29, // 87: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	42, // 88: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -3621,6 +3661,7 @@ func file_tessel_cluster_query_proto_init() {
 		return
 	}
 	file_tessel_cluster_command_proto_init()
+	file_tessel_cluster_expiry_proto_init()
 	file_tessel_cluster_feed_proto_init()
 	file_tessel_cluster_jobs_proto_init()
 	file_tessel_cluster_key_rules_proto_init()
@@ -3648,6 +3689,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Loss)(nil),
 		(*Query_Timeline)(nil),
 		(*Query_Seen)(nil),
+		(*Query_Expire)(nil),
 		(*Query_Parked)(nil),
 		(*Query_Run)(nil),
 		(*Query_AtWork)(nil),

@@ -89,9 +89,11 @@ type SubjectRow struct {
 	// The forcings in its shard's AbandonedRow, when it last began an epoch from what the shard had.
 	MarkedAt uint64 `protobuf:"varint,431,opt,name=marked_at,json=markedAt,proto3" json:"marked_at,omitempty"`
 	// The epochs up to this one knew nothing of that abandonment.
-	StaleThrough  uint64 `protobuf:"varint,432,opt,name=stale_through,json=staleThrough,proto3" json:"stale_through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StaleThrough uint64 `protobuf:"varint,432,opt,name=stale_through,json=staleThrough,proto3" json:"stale_through,omitempty"`
+	// Its entries up to this position have given way to a beginning.
+	ExpiredThrough uint64 `protobuf:"varint,172,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubjectRow) Reset() {
@@ -393,6 +395,13 @@ func (x *SubjectRow) GetMarkedAt() uint64 {
 func (x *SubjectRow) GetStaleThrough() uint64 {
 	if x != nil {
 		return x.StaleThrough
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetExpiredThrough() uint64 {
+	if x != nil {
+		return x.ExpiredThrough
 	}
 	return 0
 }
@@ -1444,7 +1453,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\x84\v\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xb4\v\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
 	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x15\n" +
@@ -1493,7 +1502,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x13latest_echo_unix_ms\x18\x9d\x03 \x01(\x03R\x10latestEchoUnixMs\x12\x1b\n" +
 	"\bforcings\x18\xae\x03 \x01(\x04R\bforcings\x12\"\n" +
 	"\tmarked_at\x18\xaf\x03 \x01(\x04B\x04\xf8\xf3(\x05R\bmarkedAt\x12*\n" +
-	"\rstale_through\x18\xb0\x03 \x01(\x04B\x04\xf8\xf3(\x05R\fstaleThroughB\x11\n" +
+	"\rstale_through\x18\xb0\x03 \x01(\x04B\x04\xf8\xf3(\x05R\fstaleThrough\x12.\n" +
+	"\x0fexpired_through\x18\xac\x01 \x01(\x04B\x04\xf8\xf3(\aR\x0eexpiredThroughB\x11\n" +
 	"\x0f_exact_snapshot\"\xcb\x01\n" +
 	"\fAbandonedRow\x12\x1a\n" +
 	"\bforcings\x18\x01 \x01(\x04R\bforcings\x12\"\n" +

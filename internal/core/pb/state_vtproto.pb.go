@@ -62,6 +62,7 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 	r.Forcings = m.Forcings
 	r.MarkedAt = m.MarkedAt
 	r.StaleThrough = m.StaleThrough
+	r.ExpiredThrough = m.ExpiredThrough
 	if rhs := m.Eras; rhs != nil {
 		tmpContainer := make([]*EraStart, len(rhs))
 		for k, v := range rhs {
@@ -538,6 +539,13 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.ExpiredThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredThrough))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IndexedThrough != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexedThrough))
@@ -1799,6 +1807,9 @@ func (m *SubjectRow) SizeVT() (n int) {
 	if m.IndexedThrough != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexedThrough))
 	}
+	if m.ExpiredThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiredThrough))
+	}
 	if len(m.Eras) > 0 {
 		for _, e := range m.Eras {
 			l = e.SizeVT()
@@ -2857,6 +2868,25 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IndexedThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredThrough", wireType)
+			}
+			m.ExpiredThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredThrough |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6003,6 +6033,25 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IndexedThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredThrough", wireType)
+			}
+			m.ExpiredThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredThrough |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

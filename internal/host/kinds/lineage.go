@@ -98,7 +98,7 @@ func (l *Lineage) Of(snapshot *tesselv1.Snapshot) *tesselv1.Provenance {
 	switch made := snapshot.GetProvenance(); {
 	case l == nil:
 		return nil
-	case snapshot == nil:
+	case kind.IsStart(snapshot):
 		return l.replayed.Load()
 	case made.GetBuild() == l.Build:
 		return l.Renewed(made)
@@ -143,7 +143,7 @@ func (l *Lineage) Vouched(state *tesselv1.Provenance, replayed bool) *tesselv1.P
 
 // Same reports whether two snapshots hold one state.
 func (l *Lineage) Same(a, b *tesselv1.Snapshot) bool {
-	return bytes.Equal(a.Data, b.Data) || l.sameState != nil && l.sameState(a.Data, b.Data)
+	return bytes.Equal(a.Data, b.Data) || l != nil && l.sameState != nil && l.sameState(a.Data, b.Data)
 }
 
 // RecentChange is for tesselv1.Stalled.

@@ -62,7 +62,7 @@ func (a audit) fetchStart(ctx context.Context, r *stateRead, snapshot *tesselv1.
 	if snapshot.Position > kind.ShortJournal {
 		if err := r.fetch(ctx, snapshot.Position); err != nil {
 			return err
-		} else if from := r.image.Snapshot; from == nil || from.Version != snapshot.Version || a.kind.Lineage.Precedes(from, snapshot) {
+		} else if from := r.image.Snapshot; kind.IsStart(from) || from.Version != snapshot.Version || a.kind.Lineage.Precedes(from, snapshot) {
 			return nil
 		}
 	}
@@ -72,7 +72,7 @@ func (a audit) fetchStart(ctx context.Context, r *stateRead, snapshot *tesselv1.
 // compare replays from the snapshot of a read's image, or from the beginning.
 func (a audit) compare(ctx context.Context, r *stateRead, snapshot *tesselv1.Snapshot) (_ *tesselv1.Provenance, err error) {
 	l, from := a.kind.Lineage, r.image.Snapshot
-	if from != nil && from.Version != snapshot.Version { // An upgrade is the application's word.
+	if !kind.IsStart(from) && from.Version != snapshot.Version { // An upgrade is the application's word.
 		return l.Vouched(snapshot.Provenance, false), nil
 	}
 	if !a.probed {
@@ -90,7 +90,7 @@ func (a audit) compare(ctx context.Context, r *stateRead, snapshot *tesselv1.Sna
 }
 
 func (a audit) judge(ctx context.Context, r *stateRead, snapshot *tesselv1.Snapshot) (*tesselv1.Provenance, error) {
-	l, whole, restored := a.kind.Lineage, r.image.Snapshot == nil, a.newRead()
+	l, whole, restored := a.kind.Lineage, kind.IsStart(r.image.Snapshot), a.newRead()
 	restored.image = &pb.Image{Snapshot: snapshot, Position: snapshot.Position, Hash: snapshot.Hash}
 	theirs, err := restored.fold(ctx)
 	if err != nil {
@@ -137,7 +137,7 @@ func (a audit) replayAll(ctx context.Context, r *stateRead) (tesselv1.ReplayFind
 		return 0, err
 	}
 	r.image.Position, r.image.Hash = newest.image.Position, newest.image.Hash
-	if err := r.rebuild(ctx); err != nil || snapshot == nil || l == nil {
+	if err := r.rebuild(ctx); err != nil || kind.IsStart(snapshot) || l == nil {
 		return tesselv1.ReplayFinding_SNAPSHOT_AGREES, err
 	} else if l.Outdated(l.Of(snapshot)) {
 		return tesselv1.ReplayFinding_SNAPSHOT_OUTDATED, nil

@@ -22,8 +22,9 @@ type stateRead struct {
 	shard *Shard
 	id    string
 	kind  *kinds.Kind
-	// replays asks for the whole journal, and finding says what that showed.
-	replays bool
+	asked asked
+	// expire lacks only the state of its beginning. finding says what a replay of the whole journal showed.
+	expire  *pb.Expire
 	finding tesselv1.ReplayFinding
 
 	// The lock of stateReaders guards these, and suspected is as in Suspect.
@@ -81,7 +82,7 @@ func (r *stateRead) run(ctx context.Context) error {
 }
 
 func (r *stateRead) fetch(ctx context.Context, snapshotBefore uint64) error {
-	ask := &pb.Load{Subject: r.id, EventsOnly: !r.shard.Policy.Provisional, SnapshotBefore: snapshotBefore}
+	ask := &pb.Load{Subject: r.id, EventsOnly: !r.shard.Policy.Provisional, SnapshotBefore: snapshotBefore, Through: r.asked.beginsAt}
 	answer, err := r.query(ctx, &pb.Query{Query: &pb.Query_Load{Load: ask}})
 	if err != nil {
 		return err
@@ -98,7 +99,10 @@ func (r *stateRead) audit() audit {
 }
 
 func (r *stateRead) build(ctx context.Context) (err error) {
-	if r.replays {
+	if r.expire != nil {
+		return r.saveBeginning(ctx)
+	}
+	if r.asked.replay {
 		r.finding, err = r.audit().replayAll(ctx, r)
 	} else {
 		err = r.rebuild(ctx)
@@ -146,14 +150,14 @@ func (r *stateRead) restore(ctx context.Context) error {
 		}
 		snapshot := r.image.Snapshot
 		state := r.shard.loader.auditor.settle(ctx, r.audit(), r.kind.Lineage.Of(snapshot), snapshot)
-		if snapshot == nil || !r.shard.PassesOver(r.kind, state) {
+		if kind.IsStart(snapshot) || !r.shard.PassesOver(r.kind, state) {
 			switch unusable, err := r.start(); {
 			case err != nil:
 				return err
 			case unusable == nil:
 				r.built.view.Provenance = state
 				return nil
-			case snapshot == nil:
+			case kind.IsStart(snapshot):
 				return r.stopped(unusable)
 			}
 		}
@@ -219,6 +223,9 @@ func (r *stateRead) replay(ctx context.Context) error {
 	for page = page[min(b.position-r.image.Snapshot.GetPosition(), uint64(len(page))):]; b.position < r.image.Position; page = nil {
 		if len(page) == 0 {
 			ask := &tesselv1.ReadJournalRequest{Subject: r.id, After: b.position, AfterHash: b.hash}
+			if r.expire != nil {
+				ask.Limit = uint32(min(r.image.Position-b.position, limits.PageItems))
+			}
 			answer, err := r.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}})
 			if err != nil {
 				return err

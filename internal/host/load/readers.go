@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/host/crashguard"
@@ -41,6 +42,8 @@ func newStateReaders() *stateReaders {
 type asked struct {
 	subject string
 	replay  bool
+	// beginsAt is the position of a beginning that is to be made.
+	beginsAt uint64
 }
 
 // audience is one subject's readers. All who come during a read share the next, which sees what was saved before each came.
@@ -60,7 +63,16 @@ func (a *audience) stir() {
 // ReadState builds a copy of a subject's state from what its cluster has accepted. It leaves the subject's incarnation
 // alone, since that runs ahead of what is saved. So any host that has the kind can answer; see journal/reading-state.md.
 func (h *Loader) ReadState(ctx context.Context, req *tesselv1.GetStateRequest) (*tesselv1.SubjectState, error) {
-	id := req.GetSubject()
+	r, err := h.read(ctx, asked{subject: req.GetSubject(), replay: req.GetReplay()}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &tesselv1.SubjectState{Subject: r.id, Position: r.image.Position, Hash: r.image.Hash, Version: r.version, Data: r.data, Replay: r.finding}, nil
+}
+
+// read returns a read once it has ended. expire is nil unless a beginning is asked for.
+func (h *Loader) read(ctx context.Context, what asked, expire *pb.Expire) (*stateRead, error) {
+	id := what.subject
 	parsed, _ := subject.Parse(id)
 	t, k := h.shardOf(id), h.Kinds[parsed.Kind]
 	if k == nil {
@@ -70,7 +82,7 @@ func (h *Loader) ReadState(ctx context.Context, req *tesselv1.GetStateRequest) (
 	if t.stateReaders.Add(1) > maxStateReads {
 		return nil, h.tooManyReaders()
 	}
-	r := h.readers.join(t, asked{id, req.GetReplay()}, k, ctx.Value(suspectKey{}) != nil)
+	r := h.readers.join(t, what, expire, k, ctx.Value(suspectKey{}) != nil)
 	if r == nil {
 		return nil, h.stillBuilding(id)
 	}
@@ -85,10 +97,7 @@ func (h *Loader) ReadState(ctx context.Context, req *tesselv1.GetStateRequest) (
 		}
 		return nil, ctx.Err()
 	}
-	if r.err != nil {
-		return nil, r.err
-	}
-	return &tesselv1.SubjectState{Subject: id, Position: r.image.Position, Hash: r.image.Hash, Version: r.version, Data: r.data, Replay: r.finding}, nil
+	return r, r.err
 }
 
 func (h *Loader) tooManyReaders() error {
@@ -100,7 +109,7 @@ func (h *Loader) stillBuilding(id string) error {
 }
 
 // join returns nil while the subject has a build that has outlasted its readers.
-func (s *stateReaders) join(t *Shard, id asked, k *kinds.Kind, suspected bool) *stateRead {
+func (s *stateReaders) join(t *Shard, id asked, expire *pb.Expire, k *kinds.Kind, suspected bool) *stateRead {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a := s.audiences[id]
@@ -114,7 +123,7 @@ func (s *stateReaders) join(t *Shard, id asked, k *kinds.Kind, suspected bool) *
 	}
 	r := a.next
 	if r == nil {
-		r = &stateRead{shard: t, id: id.subject, replays: id.replay, kind: k, audience: a, done: make(chan struct{})}
+		r = &stateRead{shard: t, id: id.subject, asked: id, expire: expire, kind: k, audience: a, done: make(chan struct{})}
 		a.next = r
 	}
 	r.readers, r.suspected = r.readers+1, r.suspected || suspected
@@ -171,7 +180,7 @@ func (s *stateReaders) swapKept(a *audience, next built) (last built) {
 func (s *stateReaders) outlast(r *stateRead) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	id, a := asked{r.id, r.replays}, r.audience
+	id, a := r.asked, r.audience
 	if r.slow.Store(true); a.idle != nil {
 		return
 	}

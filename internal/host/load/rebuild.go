@@ -24,7 +24,7 @@ func (l *Load) rebuild() error {
 	if l.Image.After == 0 {
 		state := l.Kind.Lineage.Of(l.Image.Snapshot)
 		l.View.Provenance = t.loader.auditor.settle(t.Ctx, audit{shard: t, id: l.Subject, kind: l.Kind}, state, l.Image.Snapshot)
-		if l.Image.Snapshot != nil && t.PassesOver(l.Kind, l.View.Provenance) {
+		if !kind.IsStart(l.Image.Snapshot) && t.PassesOver(l.Kind, l.View.Provenance) {
 			return errBadSnapshot
 		}
 	}
@@ -80,6 +80,8 @@ func (l *Load) restore(calls *decide.Calls) error {
 		return l.replay(calls, snapshot.GetPosition())
 	case snapshot == nil:
 		return l.stop("the state of %s cannot be made: %v", l.Subject, err)
+	case snapshot.Beginning:
+		return l.stop("the entries of %s through %d have expired, and this build cannot read their state: %v", l.Subject, snapshot.Position, err)
 	}
 	l.shard.Log.Warn("a snapshot does not restore", "subject", l.Subject, "position", snapshot.Position, "error", err)
 	return errBadSnapshot

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/storage/store"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
@@ -63,8 +64,8 @@ func (e *excerpts) makeRoom() bool {
 var errExcerptPending = errors.New("a sealed file has yet to be fetched")
 
 func (r *Replica) excerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, error) {
-	if excerpt, err := r.state.Excerpt(store.Near, lack); err == nil {
-		return excerpt, nil
+	if excerpt, err := r.state.Excerpt(store.Near, lack); err == nil || refusal.Is(err, refusal.Expired) {
+		return excerpt, err
 	}
 	if lack.Row != nil {
 		return r.awaitRow(lack)

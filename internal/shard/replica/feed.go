@@ -37,7 +37,7 @@ func (r *Replica) feed(ctx context.Context, q *pb.Query, turns chan struct{}) *p
 	switch {
 	case err == nil:
 		return &pb.Answer{Answer: &pb.Answer_Feed{Feed: part}}
-	case refusal.Is(err, refusal.WrongCursor), refusal.Is(err, refusal.Unavailable):
+	case refusal.Is(err, refusal.WrongCursor), refusal.Is(err, refusal.Expired), refusal.Is(err, refusal.Unavailable):
 		return shard.Refused(refusal.From(err))
 	}
 	return nil // The store has failed or closed, and the next leader will answer.

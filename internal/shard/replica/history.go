@@ -88,6 +88,11 @@ func (r *Replica) supply(ctx context.Context, command []byte, result *pb.Result)
 		unread := false
 		for _, lack := range result.Lacks {
 			excerpt, err := r.excerpt(ctx, lack)
+			if refusal.Is(err, refusal.Expired) && isPost(command) {
+				return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.From(err)}
+			} else if refusal.Is(err, refusal.Expired) { // A tractor's steps must not wait for ever.
+				excerpt, err = &pb.Excerpt{Subject: lack.Subject, Commitment: lack.Commitment}, nil
+			}
 			if unread = unread || err != nil; unread && lack.Row == nil { // A claim's rows are all fetched before its next try.
 				break
 			}
@@ -111,6 +116,11 @@ func (r *Replica) supply(ctx context.Context, command []byte, result *pb.Result)
 		}
 	}
 	return result
+}
+
+func isPost(command []byte) bool {
+	var c pb.Command
+	return c.UnmarshalVTUnsafe(command) == nil && c.GetPost() != nil
 }
 
 // unsupplied answers a command that still lacks entries, since all that its sender sends to the shard waits behind one with no answer.

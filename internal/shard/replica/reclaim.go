@@ -55,16 +55,19 @@ func (r *Replica) reclaimKeys(ctx context.Context, t *tenure) {
 // sweep goes through one shard's commitments. It tries each page until the context ends, and reports whether it passed over none.
 func (c *courier) sweep(ctx context.Context, id uint32) (whole bool) {
 	whole = true
+	anyExpired := false
 	for token := ""; ; {
-		next, err := "", context.Canceled
-		c.sweepTurns.take(ctx, c.Clock, func() { next, err = c.sweepPage(ctx, id, &tesselv1.ListCommitmentsRequest{PageToken: token}, !whole) })
+		next, expired, err := "", false, context.Canceled
+		c.sweepTurns.take(ctx, c.Clock, func() {
+			next, expired, err = c.sweepPage(ctx, id, &tesselv1.ListCommitmentsRequest{PageToken: token}, !whole)
+		})
 		if err != nil {
 			err = fmt.Errorf("the claims of keys in shard %d: %w", id, err)
 		}
 		c.noteResend(resending{site: c.Site, search: true, keys: true}, err)
-		switch {
+		switch anyExpired = anyExpired || expired; {
 		case err == nil && next == "":
-			return whole
+			return whole && !anyExpired
 		case err == nil:
 			token = next
 		case whole && shard.MetLostHistory(err):
@@ -75,10 +78,10 @@ func (c *courier) sweep(ctx context.Context, id uint32) (whole bool) {
 	}
 }
 
-func (c *courier) sweepPage(ctx context.Context, id uint32, page *tesselv1.ListCommitmentsRequest, lost bool) (next string, _ error) {
+func (c *courier) sweepPage(ctx context.Context, id uint32, page *tesselv1.ListCommitmentsRequest, lost bool) (next string, passedExpired bool, _ error) {
 	answer, err := c.askShard(ctx, id, &pb.Query{Reader: true, PassesOverLost: lost, Query: &pb.Query_Commitments{Commitments: page}})
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	var work errgroup.Group
 	work.SetLimit(reclaimsAtOnce)
@@ -96,7 +99,7 @@ func (c *courier) sweepPage(ctx context.Context, id uint32, page *tesselv1.ListC
 			})
 		}
 	}
-	return answer.GetCommitments().GetNextPageToken(), work.Wait()
+	return answer.GetCommitments().GetNextPageToken(), answer.PassedExpired, work.Wait()
 }
 
 // reclaimKey does for one key what the sweep does for all.
@@ -138,7 +141,7 @@ func (c *courier) usersOf(ctx context.Context, key string, passOverLost bool) (u
 			for token := ""; ; {
 				list := &tesselv1.ListCommitmentsRequest{Key: subject.IdempotencyKey(c.Site, "", key), PageToken: token}
 				answer, err := c.askShard(ctx, id, &pb.Query{Query: &pb.Query_Commitments{Commitments: list}})
-				if passOverLost && shard.MetLostHistory(err) {
+				if passOverLost && shard.MetLostHistory(err) || refusal.Is(err, refusal.Expired) || answer.GetPassedExpired() {
 					answer, err = c.askShard(ctx, id, &pb.Query{PassesOverLost: true, Query: &pb.Query_Commitments{Commitments: list}})
 				}
 				mu.Lock()

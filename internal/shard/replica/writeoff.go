@@ -165,7 +165,7 @@ func (c *courier) reclaimUnsettled(ctx context.Context) error {
 	}
 	unsettled := []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT}
 	for int(done.shards) < len(c.claims) {
-		next, err := c.sweepPage(ctx, done.shards, &tesselv1.ListCommitmentsRequest{States: unsettled, PageToken: done.token}, true)
+		next, _, err := c.sweepPage(ctx, done.shards, &tesselv1.ListCommitmentsRequest{States: unsettled, PageToken: done.token}, true)
 		if err != nil {
 			return refusal.New(refusal.Unavailable, "the keys of unsettled commitments are not all claimed again yet, so repeat this: %s", refusal.From(err).Reason)
 		}

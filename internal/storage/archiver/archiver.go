@@ -147,7 +147,7 @@ func (a *Archiver) judge(info segment.Info, err error) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch was := a.bad[info]; {
-	case a.replaced(info):
+	case a.needless(info):
 		delete(a.bad, info)
 	case err == nil && was != nil:
 		a.Log.Info("an object in the archive is sound again", "object", a.Name(info))

@@ -89,8 +89,11 @@ func (a *Archiver) leading(ctx context.Context, infos []segment.Info, work func(
 }
 
 func (a *Archiver) put(ctx context.Context, info segment.Info) error {
+	if s := a.surveys[info.Shard].Load(); s != nil && s.state.History().Expired(info) {
+		return nil
+	}
 	data, err := a.Read(ctx, info)
-	if err != nil && a.replaced(info) {
+	if err != nil && a.needless(info) {
 		return nil
 	}
 	// It counts as an object that the archive has lost, so that later ones can be dropped and backed up. A copy that turns up mends it.
@@ -123,7 +126,7 @@ func (a *Archiver) dropSound(ctx context.Context) error {
 		if s.evicted+s.evictedKeys == 0 || a.marked.unconfirmed.Load() || s.dropped.Load() == int64(a.Local.Count(shard)) {
 			return nil
 		}
-		doomed := slices.DeleteFunc(a.Local.Of(shard), func(info segment.Info) bool { return !s.evicts(info) })
+		doomed := slices.DeleteFunc(a.Local.Of(shard), func(info segment.Info) bool { return !s.evicts(info) || s.state.History().Expired(info) })
 		slices.SortFunc(doomed, func(a, b segment.Info) int {
 			return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.Level, b.Level))
 		})
@@ -159,6 +162,10 @@ func (a *Archiver) mend(ctx context.Context) error {
 	a.mu.Unlock()
 	mended := len(bad) == 0
 	for _, info := range bad[:min(len(bad), atOnce*turn)] {
+		if a.needless(info) {
+			_ = a.judge(info, nil)
+			continue
+		}
 		err := a.Check(ctx, info)
 		if archive.IsBad(err) && !a.ReadOnly() {
 			data, lost := a.Read(ctx, info)
@@ -243,7 +250,7 @@ func (a *auditor) audit(ctx context.Context) error {
 	if a.listDue, a.sample = listDue, ""; len(led) > 0 {
 		s := led[rand.N(len(led))]
 		// One that is known to be bad is left to mend, which also takes its note away.
-		if info := s.all[rand.N(s.archived)]; now >= a.scrubDue && !a.isBad(info) {
+		if info := s.all[rand.N(s.archived)]; now >= a.scrubDue && !a.isBad(info) && !s.state.History().Expired(info) {
 			if err := a.judge(info, a.Check(ctx, info)); err != nil {
 				return err
 			}
@@ -254,7 +261,7 @@ func (a *auditor) audit(ctx context.Context) error {
 		for s.all[i].IsIndex() || s.all[i].IsDigests() {
 			i--
 		}
-		if !a.isBad(s.all[i]) {
+		if !a.isBad(s.all[i]) && !a.needless(s.all[i]) {
 			a.sample = a.Name(s.all[i])
 		}
 	}

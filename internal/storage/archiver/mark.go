@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/store"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
 // marked is the store at the archive's address, for as long as it has the site's mark. A bare mount point, or a bucket
@@ -37,6 +40,21 @@ const Confirmation = "archive.confirmed"
 const Unmarked = "it lacks the site's mark"
 
 func markName(site string, id uint64) string { return fmt.Sprintf("%s/mark-%x", site, id) }
+
+// Marks names the mark of each site that has used the store, by its id.
+func (s Segments) Marks(ctx context.Context) (map[uint64]string, error) {
+	marks := map[uint64]string{}
+	for object, err := range s.Store.List(ctx, s.Site) {
+		if err != nil {
+			return nil, err
+		}
+		var id uint64
+		if _, err := fmt.Sscanf(object.Name, "mark-%x", &id); err == nil {
+			marks[id] = markName(s.Site, id)
+		}
+	}
+	return marks, nil
+}
 
 func isDoubtful(mark []byte) bool { return len(mark) > 0 && mark[0] == doubtfulText[0] }
 
@@ -132,7 +150,7 @@ func (m *marked) putMark(ctx context.Context, name string) (mark []byte, _ error
 	}
 	var refused error
 	for shard := range uint32(a.Shards) {
-		if state := a.State(shard); state == nil || state.Archived() == 0 {
+		if state := a.State(shard); state == nil || !restsOnArchive(state) {
 			continue
 		}
 		segments := Segments{m.Store, a.Site}
@@ -149,6 +167,13 @@ func (m *marked) putMark(ctx context.Context, name string) (mark []byte, _ error
 		return nil, refused
 	}
 	return mark, archive.PutChecked(ctx, m.Store, name, archive.Bytes(mark), sha256.Sum256(mark))
+}
+
+// restsOnArchive reports whether a shard has archived any segment that has not expired.
+func restsOnArchive(state *store.Shard) bool {
+	list := state.History()
+	all := list.All()
+	return slices.ContainsFunc(all[:min(state.Archived(), uint64(len(all)))], func(info segment.Info) bool { return !list.Expired(info) })
 }
 
 // Put looks for the mark afterwards, since only that shows where the object went.

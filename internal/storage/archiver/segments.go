@@ -96,3 +96,20 @@ func (s Segments) ReadAt(ctx context.Context, info segment.Info, p []byte, at in
 	}
 	return err
 }
+
+// Lists reports whether a shard's Sizes have a segment's object or its note.
+func (s Segments) Lists(sizes map[string]int64, info segment.Info) bool {
+	_, found := sizes[info.Name()]
+	_, noted := sizes[info.Name()+damagedSuffix]
+	return found || noted
+}
+
+// Delete deletes those.
+func (s Segments) Delete(ctx context.Context, sizes map[string]int64, info segment.Info) error {
+	if _, noted := sizes[info.Name()+damagedSuffix]; noted {
+		if err := s.noteDamage(ctx, info, nil); err != nil {
+			return err
+		}
+	}
+	return s.Store.Delete(ctx, s.Name(info))
+}

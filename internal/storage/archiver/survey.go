@@ -123,8 +123,8 @@ func (s *survey) evicts(info segment.Info) bool {
 	return s.holds(info) && info.Through <= s.evicted && (info.Level == 0 || info.Through <= s.archivedThrough(info.Level+1))
 }
 
-// replaced says that the archive may do without a segment, since larger digests have taken its place.
-func (a *Archiver) replaced(info segment.Info) bool {
+// needless says that the archive may do without a segment, since it has expired, or larger digests have taken its place.
+func (a *Archiver) needless(info segment.Info) bool {
 	s := a.surveys[info.Shard].Load()
-	return s != nil && s.state.History().Replaced(info)
+	return s != nil && s.state.History().Needless(info)
 }

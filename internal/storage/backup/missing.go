@@ -43,7 +43,7 @@ func (r *Reader) noteMissing(ctx context.Context, restored *store.Store) error {
 				return inShard(id, err)
 			}
 			for _, info := range state.Segments() {
-				if info.IsDigests() { // Servers fetch those that they need, or make them again.
+				if info.IsDigests() || state.History().Expired(info) { // Servers fetch the digests that they need, or make them again.
 					continue
 				}
 				switch err := patiently(listing, func() error { return segments.Present(listing, sizes, info) }); {

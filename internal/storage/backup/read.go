@@ -133,7 +133,7 @@ func (r *Reader) nextSegment() (info segment.Info, data []byte, _ error) {
 		switch {
 		case !ok || data != nil && named != info:
 			return info, nil, errOutOfOrder
-		case (part.Lost || part.StandsFor != "") && named.IsDigests():
+		case part.StandsFor != "", part.Lost && named.IsDigests():
 			return named, nil, nil
 		case part.Lost:
 			r.lacks(named)
@@ -174,14 +174,14 @@ func (r *Reader) eachSegment(ctx context.Context, list segment.List, inFile uint
 		var err error
 		if r.point == nil {
 			info, data, err = r.nextSegment()
-		} else if info = listed[i]; !list.Replaced(info) {
+		} else if info = listed[i]; !list.Needless(info) {
 			data, err = r.fetchSegment(ctx, info)
 		}
 		switch {
 		case err != nil, i >= uint64(len(listed)):
 		case info != listed[i]:
 			err = errOutOfOrder
-		case data != nil:
+		case data != nil && !list.Expired(info):
 			if err = info.Check(data); err == nil {
 				err = use(info, data)
 			}

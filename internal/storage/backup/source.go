@@ -98,7 +98,7 @@ func (src *source) obey(ctx context.Context, order *pb.BackupOrder) (*pb.BackupR
 		return src.readLog(ctx, replicas[0], order)
 	case pb.BackupOrder_LIST_SEGMENTS:
 		all := replicas[0].State().Segments()
-		report.Shards = []*pb.ShardReport{{Index: replicas[0].State().Mark().Index, LastSegment: lastOf(all, order.Through)}}
+		report.Shards = []*pb.ShardReport{{Index: replicas[0].State().Mark().Index, LastSegment: lastOf(all, order.Through), Floor: replicas[0].State().History().Floor()}}
 		for i := order.Skip; i < uint64(len(all)) && len(report.Segments) < listedAtOnce; i++ {
 			report.Segments = append(report.Segments, all[i].Name())
 		}
@@ -146,12 +146,12 @@ func (src *source) describe(ctx context.Context, replicas []*replica.Replica) (*
 				return err
 			}
 			state := r.State()
-			moment := shard.LatestMoment(r.Timeline()) // First, so that the cut has it.
+			moment, floor := shard.LatestMoment(r.Timeline()), state.History().Floor() // First, so that the cut has them.
 			index, trail := state.Trail()
 			all := state.Segments()
 			report.Shards[i] = &pb.ShardReport{
 				Index: index, Entries: state.Count(), Segments: uint64(len(all)), Archived: state.Archived(),
-				LastSegment: lastOf(all, uint64(len(all))), Trail: trail, Moment: moment,
+				LastSegment: lastOf(all, uint64(len(all))), Trail: trail, Moment: moment, Floor: floor,
 			}
 			return nil
 		})

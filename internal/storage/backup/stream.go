@@ -111,7 +111,7 @@ func (st *stream) write(ctx context.Context, record *pb.BackupRecord) error {
 func (st *stream) insist(ctx context.Context, work func(context.Context) error) error {
 	for st.wroteAt = st.Clock.Uptime(); ; {
 		err := work(ctx)
-		if err == nil || errors.Is(err, errAbandoned) {
+		if err == nil || isFinal(err) {
 			return err
 		}
 		if errors.Is(err, errOutrun) {
@@ -201,7 +201,13 @@ func (st *stream) copySegments(ctx context.Context) error {
 	return nil
 }
 
-var errAbandoned = errors.New("servers were abandoned meanwhile, with some of the backup's history; take another")
+// A backup that meets one of these would get no further on another server.
+var (
+	errAbandoned = errors.New("servers were abandoned meanwhile, with some of the backup's history; take another")
+	errExpired   = errors.New("some of the backup's history has expired meanwhile; take another")
+)
+
+func isFinal(err error) bool { return errors.Is(err, errAbandoned) || errors.Is(err, errExpired) }
 
 // forcedSince reports whether a shard's count of segments may be of another history than it was at a cut.
 func forcedSince(cut, now *pb.ShardReport) bool {
@@ -211,6 +217,7 @@ func forcedSince(cut, now *pb.ShardReport) bool {
 // listSegments returns those that a shard had sealed by the cut.
 func (st *stream) listSegments(ctx context.Context, shard uint32) (list segment.List, _ error) {
 	cut := st.progress.Cut.Shards[shard]
+	list = list.WithFloor(cut.Floor)
 	for count, skip := cut.Segments, uint64(0); skip < count; skip = uint64(len(list.All())) {
 		report, err := st.ask(ctx, shard, &pb.BackupOrder{Stage: pb.BackupOrder_LIST_SEGMENTS, Skip: skip, Through: count})
 		if err != nil {
@@ -218,6 +225,9 @@ func (st *stream) listSegments(ctx context.Context, shard uint32) (list segment.
 		}
 		if slices.ContainsFunc(report.Shards, func(now *pb.ShardReport) bool { return forcedSince(cut, now) && now.LastSegment != cut.LastSegment }) {
 			return list, errAbandoned
+		}
+		if slices.ContainsFunc(report.Shards, func(now *pb.ShardReport) bool { return now.Floor > cut.Floor }) {
+			return list, errExpired
 		}
 		if len(report.Segments) == 0 {
 			return list, fmt.Errorf("the leader of shard %d is behind", shard)
@@ -233,20 +243,20 @@ func (st *stream) listSegments(ctx context.Context, shard uint32) (list segment.
 // leavesOut reports whether a backup goes on without a segment that could not be read.
 // Digests may have been replaced since the cut, and a restored site makes them again.
 func (st *stream) leavesOut(info segment.Info, why error) bool {
-	return st.allowMissing && errors.Is(why, segment.ErrLost) || info.IsDigests() && why != nil
+	return st.allowMissing && errors.Is(why, segment.ErrLost) || info.IsDigests() && why != nil || errors.Is(why, errNeedless)
 }
 
-var errReplaced = errors.New("larger digests have taken their place")
+var errNeedless = errors.New("it has expired, or larger digests have taken its place")
 
 func (st *stream) readSegment(ctx context.Context, list segment.List, info segment.Info) ([]byte, error) {
-	if list.Replaced(info) {
-		return nil, errReplaced
+	if list.Needless(info) {
+		return nil, errNeedless
 	}
 	return st.ReadSegment(ctx, info)
 }
 
-func (st *stream) leftOut(info segment.Info) *pb.SegmentPart {
-	if !info.IsDigests() {
+func (st *stream) leftOut(list segment.List, info segment.Info) *pb.SegmentPart {
+	if !info.IsDigests() && !list.Expired(info) {
 		return &pb.SegmentPart{Name: info.Name(), Lost: true}
 	}
 	return &pb.SegmentPart{Name: segment.Info{Bytes: 1}.Name(), Data: []byte{0}, StandsFor: info.Name()}
@@ -257,7 +267,7 @@ func (st *stream) copySegment(ctx context.Context, list segment.List, info segme
 	data, err := st.readSegment(ctx, list, info)
 	if st.leavesOut(info, err) && ctx.Err() == nil {
 		p.Segments, p.Offset = p.Segments+1, 0
-		return st.write(ctx, &pb.BackupRecord{Shard: p.Shard, Record: &pb.BackupRecord_Segment{Segment: st.leftOut(info)}})
+		return st.write(ctx, &pb.BackupRecord{Shard: p.Shard, Record: &pb.BackupRecord_Segment{Segment: st.leftOut(list, info)}})
 	}
 	if err != nil {
 		return err

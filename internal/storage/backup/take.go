@@ -67,6 +67,9 @@ type Service struct {
 // New returns a service, which must be closed.
 func New(cfg Config) *Service { return &Service{Config: cfg, tasks: syncx.NewGroup()} }
 
+// Taking reports whether this server is taking a single backup.
+func (s *Service) Taking() bool { return s.taking.Load() }
+
 // Close ends this server's part in every backup.
 func (s *Service) Close() { s.tasks.Stop() }
 
@@ -113,7 +116,7 @@ func (s *Service) Take(ctx context.Context, req *tesselv1.BackupRequest, send fu
 		take = st.toArchive
 	}
 	switch err := take(ctx, watched); {
-	case errors.Is(err, errAbandoned), errors.Is(err, errLostSegment) && ctx.Err() == nil: // Another server would get no further.
+	case isFinal(err), errors.Is(err, errLostSegment) && ctx.Err() == nil: // Another server would get no further.
 		return refusal.New(refusal.WrongState, "%v", err)
 	case err != nil:
 		return refusal.New(refusal.Unavailable, "the backup broke off: %v", err)
@@ -224,7 +227,7 @@ func (st *stream) replaceLost(ctx context.Context, shard uint32, tell func() err
 		return nil, err
 	}
 	for _, info := range list.All() {
-		if archived.Listed(sizes, info) == nil {
+		if archived.Listed(sizes, info) == nil || list.Expired(info) {
 			continue
 		}
 		switch data, err := st.readSegment(ctx, list, info); {

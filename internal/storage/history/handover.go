@@ -84,7 +84,7 @@ func (k *Keeper) account(ctx context.Context, m *pb.SiteMap, shard uint32, s *su
 	list := h.replica.State().History()
 	for _, info := range list.All() {
 		mayHave := func(name string) bool { return !errors.Is(k.probe(ctx, name, info), errNoCopy) }
-		if readBack[info] || k.folder.Has(info) || !k.archived(info) || list.Replaced(info) || !slices.ContainsFunc(h.asked, mayHave) {
+		if readBack[info] || k.folder.Has(info) || !k.archived(info) || list.Needless(info) || !slices.ContainsFunc(h.asked, mayHave) {
 			continue
 		}
 		if readBack[info] = k.Archive.StandsIn(ctx, info); !readBack[info] {

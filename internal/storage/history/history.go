@@ -57,8 +57,10 @@ type Config struct {
 	Archive Archive
 	// MostRate bounds the bytes a second that repairs fetch, and that they are sent. Zero leaves that to callers' waits.
 	MostRate int
-	Clock    env.Clock
-	Log      *slog.Logger
+	// SealWithin, unless it is 0, bounds the wait of entries for a seal, however few they are.
+	SealWithin time.Duration
+	Clock      env.Clock
+	Log        *slog.Logger
 }
 
 // Keeper looks after one server's segments.
@@ -71,12 +73,14 @@ type Keeper struct {
 	lostAt sync.Map
 
 	sealing, fetching, sending throttle
+	followsFloors              sync.Once
 
 	// mu guards the rest.
 	mu        sync.Mutex
 	surveys   map[uint32]*survey
 	repair    repair
 	handovers map[uint32]handover
+	floors    map[uint32]savedFloor
 	// disputed has the segments whose entries are not those on this server's tape.
 	disputed map[segment.Info]bool
 	// announced is the last report, which was made at announcedAt.
@@ -86,7 +90,7 @@ type Keeper struct {
 
 // Start makes the keeper the store's way to segments that are elsewhere.
 func Start(cfg Config) *Keeper {
-	k := &Keeper{Config: cfg, folder: cfg.Store.Segments(), tasks: syncx.NewGroup(), surveys: map[uint32]*survey{}, disputed: map[segment.Info]bool{}, handovers: map[uint32]handover{}}
+	k := &Keeper{Config: cfg, folder: cfg.Store.Segments(), tasks: syncx.NewGroup(), surveys: map[uint32]*survey{}, disputed: map[segment.Info]bool{}, handovers: map[uint32]handover{}, floors: map[uint32]savedFloor{}}
 	k.peers.init(cfg.Dial)
 	k.repair = repair{under: map[segment.Info]bool{}, failed: map[segment.Info]failure{}, urgent: lane{due: syncx.NewBell()}, archived: lane{due: syncx.NewBell()}}
 	k.sealing.init(cfg.Clock, cfg.Replicas.SavesAreSlow)

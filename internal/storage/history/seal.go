@@ -50,6 +50,9 @@ type tape struct {
 	end, grown int64
 	// waitingSince is when it began to need a checkpoint.
 	waitingSince time.Duration
+	// unsealedSince is when it was first seen to have entries past sealed.
+	unsealedSince time.Duration
+	sealed        uint64
 	// Neither the shard nor its index is tried again before these.
 	notBefore, indexNotBefore time.Duration
 }
@@ -108,7 +111,7 @@ func (k *Keeper) standing(t *tape) standing {
 }
 
 func (k *Keeper) stirred(t *tape) bool {
-	return k.Clock.Uptime() >= t.notBefore && (k.standing(t) != t.seen || t.State().Unsaved() >= k.Store.SegmentBytes())
+	return k.Clock.Uptime() >= t.notBefore && (k.standing(t) != t.seen || t.State().Unsaved() >= k.Store.SegmentBytes() || k.overdue(t))
 }
 
 // tend makes one segment if one is due, and reports whether it did.
@@ -149,6 +152,17 @@ func (k *Keeper) step(ctx context.Context, t *tape) (made bool, _ error) {
 	if indexed, err := k.index(ctx, t); indexed || err != nil {
 		return indexed, err
 	}
+	if backlog.Due == 0 && k.overdue(t) {
+		if err := state.Flush(); err != nil {
+			return false, err
+		}
+		if backlog, err = state.Backlog(); err != nil {
+			return false, err
+		}
+		if backlog.Due == 0 && backlog.Taped > state.History().Through(0) {
+			backlog.Due = backlog.Taped
+		}
+	}
 	if !t.MaySeal() || backlog.Due == 0 {
 		return false, nil
 	}
@@ -173,7 +187,7 @@ func (k *Keeper) checkpoint(t *tape, needed bool) error {
 
 // unmade returns the first logged segment that this server has yet to make from its tape.
 func (k *Keeper) unmade(state *store.Shard) (next segment.Info, found bool) {
-	list, from := state.History(), max(state.Freed(), state.Kept())
+	list, from := state.History(), max(state.Freed(), state.Kept(), state.History().Floor())
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for after := from; ; after = next.Through {
@@ -286,6 +300,10 @@ func (k *Keeper) merge(ctx context.Context, list segment.List, below []segment.I
 	}
 	files := make([]segment.File, len(below))
 	for i, info := range below {
+		if list.Expired(info) {
+			files[i] = segment.Emptied(info)
+			continue
+		}
 		var err error
 		if files[i], err = k.Store.Fetch(ctx, info); err != nil && info.Level > 0 {
 			files[i], err = k.merge(ctx, list, list.Below(info))

@@ -58,6 +58,7 @@ type inventory struct {
 	replica        *replica.Replica
 	segments, held int
 	freed, losses  uint64
+	floor          uint64
 	// waiting is the last entry whose segments are not to be fetched yet.
 	waiting uint64
 }
@@ -81,7 +82,10 @@ func (k *Keeper) Survey() {
 			delete(k.surveys, shard)
 			continue
 		}
-		found := inventory{r, len(r.State().Segments()), k.folder.Count(shard), r.State().Freed(), k.folder.Losses(), m.Groups[shard].Awaited(m.ID(k.Roster.Name())).GetHeld()}
+		found := inventory{r, len(r.State().Segments()), k.folder.Count(shard), r.State().Freed(), k.folder.Losses(), r.State().History().Floor(), m.Groups[shard].Awaited(m.ID(k.Roster.Name())).GetHeld()}
+		if found.floor > 0 {
+			k.followsFloors.Do(func() { k.tasks.Go(k.followFloors) })
+		}
 		if last := k.surveys[shard]; last == nil || last.of != found || k.Archive != nil && now-last.at >= last.life() {
 			k.surveys[shard] = k.count(found, last, now)
 		}
@@ -97,7 +101,7 @@ func (k *Keeper) count(of inventory, last *survey, now time.Duration) *survey {
 		s.shortlist = last.shortlist
 	}
 	left := func(info segment.Info) bool {
-		return (info.OfKeys() || info.Through <= kept) && !k.folder.Has(info) && (list.Replaced(info) || k.evicted(info))
+		return !k.folder.Has(info) && (list.Expired(info) || (info.OfKeys() || info.Through <= kept) && (list.Replaced(info) || k.evicted(info)))
 	}
 	var digests []segment.Info
 	// lacking has the others that neither are here nor can be made here.
@@ -105,11 +109,11 @@ func (k *Keeper) count(of inventory, last *survey, now time.Duration) *survey {
 	elsewhere := func(info segment.Info) bool { return lacking[info] || left(info) }
 	for _, info := range s.shortlist.update(list.All(), k.spoiled(), left) {
 		here := k.folder.Has(info)
-		if info.Level == 0 && !here && !k.archived(info) {
+		if info.Level == 0 && !here && !k.archived(info) && !list.Expired(info) {
 			s.held = min(s.held, info.After)
 		}
 		switch {
-		case list.Replaced(info): // A copy counts as a stray.
+		case list.Needless(info): // A copy counts as a stray.
 		case here:
 			of.held--
 		case left(info): // It was dropped just now.
@@ -271,7 +275,7 @@ func (k *Keeper) superseded(info segment.Info) bool {
 		return false
 	}
 	list := r.State().History()
-	return info.After < list.Through(info.Level) && !list.Has(info) || list.Replaced(info) && k.spent(info)
+	return info.After < list.Through(info.Level) && !list.Has(info) || list.Replaced(info) && k.spent(info) || k.expired(info)
 }
 
 // spent says that some digests are replaced by others that are here. With an archive they stay until that has them, for the backups that list them.

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
@@ -28,6 +30,10 @@ func (s *Shard) Feed(after uint64, give func(subject []byte, link shard.Link) bo
 	now, d, err := s.pin()
 	if err != nil {
 		return 0, err
+	}
+	if after < now.history.Floor() {
+		return 0, errors.Join(s.unpin(now, d, nil), refusal.New(refusal.Expired, "the entries after the cursor have expired, as far as those of %s",
+			time.UnixMilli(now.expiry.SealedUnixMs).UTC().Format(time.RFC3339)))
 	}
 	d.ctx = Near
 	var broken error

@@ -64,6 +64,7 @@ type state struct {
 	nextDue   int64
 	nextChore uint64
 	archived  uint64
+	expiry    *pb.ExpiryRow
 	memo      shard.Memo
 	anyDue    bool
 	// headBytes is what the machine's cached heads take.
@@ -146,6 +147,8 @@ func (s *Shard) summarize(next *state, mark Mark) {
 	next.clock, next.live = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()
 	next.nextChore, next.generations = s.machine.NextChore(), s.machine.KeyGenerations()
+	next.expiry = s.machine.Expiry()
+	next.history = next.history.WithFloor(next.expiry.GetFloor().GetThrough())
 	next.archived, next.trail = s.machine.Archived(), s.machine.Trail()
 	next.headBytes, next.written = s.machine.HeadBytes(), s.machine.Written()
 }

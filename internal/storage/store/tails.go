@@ -40,6 +40,9 @@ func (s *Shard) DropSegment(ctx context.Context, doomed segment.Info) error {
 		if len(next) == 0 {
 			return fmt.Errorf("store: %v is no longer sealed", doomed)
 		}
+		if now.history.Expired(next[0]) {
+			return nil // SaveFloor comes first.
+		}
 		file, err := s.store.Fetch(segment.TellingLosses(ctx, false), next[0])
 		// One that this replica can still make from its tape is not lost.
 		if errors.Is(err, segment.ErrLost) && file.After < now.front.freed {
@@ -94,32 +97,39 @@ func (s *Shard) keepTails(file segment.File) error {
 
 // sweepTails looks at so many more kept rows, and deletes those that a snapshot has passed.
 func (s *Shard) sweepTails(rows int) error {
-	return s.inTurn(func() error {
-		now, draft := s.state.Load(), s.store.newDraft()
-		d := s.store.diskOf(now)
-		from, subject, after := slices.Concat(tailArea.of(nil, s.id), s.tailsSweptTo), "", uint64(0)
-		s.tailsSweptTo = nil
-		var err error
-		failed := d.scan(from, (tailArea+1).of(nil, s.id), func(key, _ []byte) bool {
-			name, last, _ := bytes.Cut(key[areaPrefixBytes:], []byte{0})
-			if rows--; rows < 0 || len(last) != 8 {
-				s.tailsSweptTo = slices.Clone(key[areaPrefixBytes:])
-				return false
-			}
-			if string(name) != subject {
-				subject = string(name)
-				after, _, err = shard.Tail(d, subject)
-			}
-			if err == nil && binary.BigEndian.Uint64(last) <= after {
-				draft.delete(key)
-			}
-			return err == nil
-		})
-		if err = errors.Join(err, failed, d.close()); err != nil || len(draft.paths) == 0 {
-			return errors.Join(err, draft.abandon())
-		}
-		return s.ingest(draft, pebble.KeyRange{}, now.runs)
+	return s.inTurn(func() (err error) {
+		s.tailsSweptTo, err = s.sweepTailsFrom(s.tailsSweptTo, rows)
+		return err
 	})
+}
+
+// sweepTailsFrom runs in turn. It returns where to go on, which is nil at the end.
+func (s *Shard) sweepTailsFrom(from []byte, rows int) (next []byte, err error) {
+	now, draft := s.state.Load(), s.store.newDraft()
+	d := s.store.diskOf(now)
+	subject, after := "", uint64(0)
+	failed := d.scan(slices.Concat(tailArea.of(nil, s.id), from), (tailArea+1).of(nil, s.id), func(key, _ []byte) bool {
+		name, last, _ := bytes.Cut(key[areaPrefixBytes:], []byte{0})
+		if rows--; rows < 0 {
+			next = slices.Clone(key[areaPrefixBytes:])
+			return false
+		}
+		if len(last) != 8 {
+			return true
+		}
+		if string(name) != subject {
+			subject = string(name)
+			after, _, err = shard.Tail(d, subject)
+		}
+		if err == nil && binary.BigEndian.Uint64(last) <= after {
+			draft.delete(key)
+		}
+		return err == nil
+	})
+	if err = errors.Join(err, failed, d.close()); err != nil || len(draft.paths) == 0 {
+		return next, errors.Join(err, draft.abandon())
+	}
+	return next, s.ingest(draft, pebble.KeyRange{}, now.runs)
 }
 
 // draftTails also deletes the older rows of the segment's subjects, as far as a snapshot has passed them.

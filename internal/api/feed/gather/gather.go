@@ -22,6 +22,7 @@ const (
 // Shard is one replica's entries, as a store keeps them.
 type Shard interface {
 	Count() uint64
+	Expiry() *pb.ExpiryRow
 	Feed(after uint64, visit func(subject []byte, link shard.Link) bool) (count uint64, err error)
 }
 
@@ -31,10 +32,20 @@ func Read(from Shard, read *pb.ReadFeed) (*pb.FeedPart, error) {
 	if after == nil {
 		after = &pb.FeedPlace{Number: from.Count()}
 	}
+	expiry := from.Expiry()
+	floor := expiry.GetFloor().GetThrough()
+	if floor > 0 && (read.After == nil && after.Number == floor || read.FromOldest) {
+		after = &pb.FeedPlace{Number: floor, Check: binary.BigEndian.Uint64(expiry.LastHash)}
+	}
 	g := gatherer{read: read, part: &pb.FeedPart{Through: after.CloneVT()}}
 	// The read starts one entry early, to see that it is the one that the reader had.
-	unchecked := after.Number > 0
-	count, err := from.Feed(max(after.Number, 1)-1, func(subject []byte, link shard.Link) bool {
+	start, unchecked := max(after.Number, 1)-1, after.Number > 0
+	if floor > 0 && after.Number == floor {
+		if start, unchecked = floor, false; after.Check != binary.BigEndian.Uint64(expiry.LastHash) {
+			return nil, errWrongCursor
+		}
+	}
+	count, err := from.Feed(start, func(subject []byte, link shard.Link) bool {
 		if !unchecked {
 			return read.Limit > 0 && g.add(subject, link)
 		}
@@ -42,6 +53,9 @@ func Read(from Shard, read *pb.ReadFeed) (*pb.FeedPart, error) {
 		unchecked = read.After != nil && after.Check != checkOf(link)
 		return !unchecked && read.Limit > 0
 	})
+	if refusal.Is(err, refusal.Expired) && from.Expiry().GetFloor().GetThrough() != floor {
+		return Read(from, read)
+	}
 	if refusal.Is(err, refusal.Unavailable) && g.part.Through.Number > after.Number {
 		// The next read meets whatever stopped this one.
 		count, err = from.Count(), nil
@@ -50,12 +64,14 @@ func Read(from Shard, read *pb.ReadFeed) (*pb.FeedPart, error) {
 		return nil, err
 	}
 	if unchecked {
-		return nil, refusal.New(refusal.WrongCursor, "the cursor is past entries that this site does not have: "+
-			"it is from another cluster, or the site has since been restored from a backup or has abandoned a server")
+		return nil, errWrongCursor
 	}
 	g.part.Count = count
 	return g.part, nil
 }
+
+var errWrongCursor = refusal.New(refusal.WrongCursor, "the cursor is past entries that this site does not have: "+
+	"it is from another cluster, or the site has since been restored from a backup or has abandoned a server")
 
 func checkOf(link shard.Link) uint64 { return binary.BigEndian.Uint64(link.Hash[:]) }
 

@@ -20,6 +20,9 @@ type scan struct {
 
 func (f File) scan() *scan {
 	s := &scan{file: f}
+	if f.emptied {
+		return s
+	}
 	var footer []byte
 	if footer, s.err = cutFooter(f.Data); s.err == nil {
 		s.fences, s.err = decodeFooter(f.Info, footer)

@@ -175,7 +175,7 @@ func (f *Folder) Keep(file File) error {
 	f.saveSums(file)
 	f.handles.drop(segment)
 	f.add(segment)
-	return errors.Join(f.removeDamaged(segment), f.removeRemnants(segment))
+	return errors.Join(f.removeDamaged(segment), f.RemoveRemnants(segment))
 }
 
 // put writes a file durably, whole or not at all.

@@ -19,6 +19,7 @@ type List struct {
 	all []Info
 	// levels has the places in all of each level's segments.
 	levels [][]int32
+	floor  uint64
 }
 
 // With returns the list with one more, which follows the last of its level. Only the newest list may be extended.
@@ -28,7 +29,7 @@ func (l List) With(next Info) List {
 		levels = append(levels, nil)
 	}
 	levels[next.Level] = append(levels[next.Level], int32(len(l.all)))
-	return List{append(l.all, next), levels}
+	return List{append(l.all, next), levels, l.floor}
 }
 
 // All lists the segments in the order of the log. The caller must not change it.

@@ -40,6 +40,7 @@ type Reader struct {
 	windows windows
 	pages   pages
 	loans   loans
+	held    heldFiles
 }
 
 // SetSources says where else a segment may be, in the order to try.
@@ -68,6 +69,11 @@ func mayGoFar(ctx context.Context) bool {
 // try runs read on one source after another, until it succeeds. Once the context has ended it tries only this server's copy.
 func (r *Reader) try(ctx context.Context, segment Info, patience time.Duration, read func(context.Context, Source) error) error {
 	err := r.Folder.open(segment, func(file Source) error { return read(ctx, file) })
+	if err != nil {
+		if file := r.held.find(segment); file != nil {
+			return read(ctx, file)
+		}
+	}
 	if others := r.others.Load(); err != nil && others != nil && mayGoFar(ctx) {
 		for _, source := range (*others)(segment) {
 			archive, isArchive := source.(archiveSource)
@@ -206,6 +212,9 @@ func (j *journal) done() bool { return j.stopped || j.after >= j.through }
 // search reads from consecutive segments, any of which may lack the subject. It looks from the newest back,
 // since old ones may be far away. One that cannot be read matters only if it turns out to have what is wanted.
 func (j *journal) search(segments []Info) (failed error) {
+	for len(segments) > 0 && j.list.Expired(segments[0]) {
+		segments = segments[1:]
+	}
 	records := make([]*record, len(segments))
 	unread := make([]error, len(segments))
 	first := len(segments)

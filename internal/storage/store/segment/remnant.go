@@ -71,7 +71,8 @@ func (f *Folder) openRemnant(part Info, use func(Source) error) error {
 	return err
 }
 
-func (f *Folder) removeRemnants(of Info) (err error) {
+// RemoveRemnants deletes those within the entries of a segment.
+func (f *Folder) RemoveRemnants(of Info) (err error) {
 	var covered []Remnant
 	f.mu.Lock()
 	for r := range f.remnants {

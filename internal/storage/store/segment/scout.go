@@ -2,6 +2,7 @@ package segment
 
 import (
 	"context"
+	"slices"
 	"sync"
 )
 
@@ -128,6 +129,7 @@ type sortie struct {
 
 // cover looks into consecutive segments together, and then below each index among them in turn.
 func (s *sortie) cover(segments []Info) {
+	segments = slices.DeleteFunc(segments, s.list.Expired)
 	reports := make([]*report, len(segments))
 	for i, segment := range segments {
 		reports[i] = s.send(segment)

@@ -14,6 +14,8 @@ type File struct {
 	Data []byte
 	// cut is how many bytes Data lacks at its start.
 	cut int64
+	// emptied says that it has expired, and counts as having no entries.
+	emptied bool
 }
 
 // index writes the pages and the footer.

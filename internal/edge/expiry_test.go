@@ -1,0 +1,110 @@
+package edge_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/node"
+)
+
+func inExpiringYard(t *testing.T, test func(*testing.T, *yard)) {
+	const period = 16 * time.Second
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		require.NoError(t, y.Running["yard1"].ConfirmPeriod(y.ctx, period))
+		test(t, y)
+	}, func(y *yard) {
+		adjust := y.Adjust
+		y.Adjust = func(cfg *node.Config) {
+			adjust(cfg)
+			cfg.KeepHistory, cfg.IDMemory = period, time.Second
+		}
+	})
+}
+
+func (tr *tractor) awaitExpiry() {
+	tr.T.Helper()
+	tr.await("all its entries have expired", func() bool {
+		_, err := tr.client.API().ReadJournal(tr.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject})
+		return refusal.Is(err, refusal.Expired) && refusal.From(err).HistoryBegins.After == tr.describe().Position
+	})
+}
+
+func (tr *tractor) requireEvents(count int) {
+	tr.T.Helper()
+	state, err := tr.client.API().GetState(tr.ctx, &tesselv1.GetStateRequest{Subject: tr.subject, Replay: true})
+	require.NoError(tr.T, err)
+	require.Contains(tr.T, string(state.Data), fmt.Sprintf(`{"events":%d,`, count))
+}
+
+func TestATractorComesBackAfterItsEntriesHaveExpired(t *testing.T) {
+	inExpiringYard(t, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.recordMany(tesselv1.Status_SAVED, "before", 300)
+		tr.goOffline()
+		tr.recordMany(tesselv1.Status_PROVISIONAL, "offline", 300)
+		tr.awaitExpiry()
+		tr.syncBacklog()
+		tr.requireEvents(600)
+
+		tr.dock()
+		tr.awaitAshore()
+		tr.awaitExpiry()
+		tr.undock()
+		tr.awaitHolding().record(tesselv1.Status_SAVED, "after")
+		tr.reboot()
+		tr.awaitHolding().record(tesselv1.Status_SAVED, "rebooted")
+		tr.requireEvents(602)
+		own, err := tr.ownAPI().GetState(y.ctx, &tesselv1.GetStateRequest{Subject: tr.subject})
+		require.NoError(t, err)
+		require.Contains(t, string(own.Data), `{"events":602,`)
+		require.Empty(t, tr.rejectedEvents())
+	})
+}
+
+func TestAnOldSpoolIsToldWhichOfItsExpiredStepsWereSaved(t *testing.T) {
+	inExpiringYard(t, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		tr.recordMany(tesselv1.Status_PROVISIONAL, "saved", 40)
+		time.Sleep(time.Second)
+		early := tr.copyDisk()
+		tr.record(tesselv1.Status_PROVISIONAL, "unsaved", &tesselv1.Call{Target: "crane", Data: []byte("never")})
+		tr.kill()
+		late := tr.disk
+
+		// The site gets only the first steps, from a copy, and then goes on past the position of the last.
+		tr.disk = early
+		tr.start().syncBacklog()
+		tr.kill()
+		tr.takeOver()
+		for i := range 5 {
+			tr.call(fmt.Sprint("ashore", i))
+		}
+		tr.awaitExpiry()
+
+		tr.disk = late
+		tr.start()
+		tr.await("its steps are judged", func() bool { return len(tr.rejectedEvents()) > 0 && tr.Status().Backlog == 0 })
+		require.Equal(t, []string{"unsaved"}, tr.rejectedEvents())
+		tr.requireEvents(45)
+
+		// The rejected step's commitment has an ordinal among those whose openings expire next.
+		tr.call("first", &tesselv1.Call{Target: "crane", Data: []byte("first")})
+		tr.await("it is done", func() bool { return y.crane.started("first") > 0 && tr.describe().OwesCount == 0 })
+		tr.awaitExpiry()
+		second := tr.call("second", &tesselv1.Call{Target: "crane", Data: []byte("second")})
+		tr.awaitState(second.Commitments[0], fulfilled)
+		page, err := tr.client.API().ListCommitments(y.ctx, new(tesselv1.ListCommitmentsRequest))
+		require.NoError(t, err)
+		var jobs []string
+		for _, c := range page.Commitments {
+			jobs = append(jobs, string(c.Promise.Data))
+		}
+		require.Equal(t, []string{"never", "second"}, jobs)
+	})
+}
