@@ -259,7 +259,7 @@ func checkHeir(p *pb.BackupProgress, name string, points []point) error {
 	for _, other := range slices.Backward(points) {
 		switch {
 		case other.series.siteID == p.SiteId:
-		case continuous && other.series.continuous && other.taken.UnixMilli() <= int64(p.Era):
+		case continuous && endsContinuous(other, points) && other.taken.UnixMilli() <= int64(p.Era):
 			return nil
 		default:
 			return fmt.Errorf("%w, so choose one with --backup: the newest is %s, but its site is not known to have replaced that of %s, another's last. "+
@@ -267,6 +267,13 @@ func checkHeir(p *pb.BackupProgress, name string, points []point) error {
 		}
 	}
 	return nil
+}
+
+// endsContinuous reports whether a site's continuous backup went on until its last point, which may have been taken by hand.
+func endsContinuous(last point, points []point) bool {
+	return slices.ContainsFunc(points, func(p point) bool {
+		return p.series.continuous && p.series.siteID == last.series.siteID && last.taken.Sub(p.taken) <= MostLoss
+	})
 }
 
 // ErrNewestBad says that a backup other than the newest has to be chosen.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 func TestAContinuousBackupKeepsItsNewestSeriesAndOneForEachHourOfADay(t *testing.T) {
@@ -34,4 +35,13 @@ func TestASeriesThatLastsForHoursKeepsACutOfEach(t *testing.T) {
 		points = append(points, point{at, series{true, 1, 7}})
 	}
 	require.Len(t, kept(points, now), 2+5)
+}
+
+func TestAnHeirIsKnownThoughTheEarlierSitesLastBackupWasTakenByHand(t *testing.T) {
+	at := func(seconds int64, continuous bool, siteID uint64) point {
+		return point{time.Unix(seconds, 0), series{continuous, 1, siteID}}
+	}
+	heir := &pb.BackupProgress{SiteId: 2, Era: 1_000_000}
+	require.NoError(t, checkHeir(heir, "", []point{at(900, true, 1), at(902, false, 1), at(1100, true, 2)}))
+	require.ErrorIs(t, checkHeir(heir, "", []point{at(100, true, 1), at(902, false, 1), at(1100, true, 2)}), ErrWhichSite, "that site may still run")
 }
