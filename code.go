@@ -19,7 +19,8 @@ func (k *Kind[S]) code() *tesselv1.KindCode {
 }
 
 func (k *Kind[S]) forms() *tesselv1.KindCode {
-	return &tesselv1.KindCode{Name: k.name, Reads: k.reads, Writes: k.writes, DropsLateMessages: k.dropsLate}
+	states := append(slices.Sorted(maps.Keys(k.snapshots.upgrades)), k.snapshots.version)
+	return &tesselv1.KindCode{Name: k.name, Reads: k.reads, Writes: k.writes, DropsLateMessages: k.dropsLate, StateVersions: states}
 }
 
 // declare adds an event or an action to the kind's code.

@@ -63,17 +63,16 @@ Its two parts have 345,000 and 2.2 million states, and 14 planted bugs. Three ru
 | A restore, a drill | `expiry.TestTheArchiveLosesWhatHasExpiredThoughItComesBack`, `expiry.TestABackupByHandKeepsWhatItNeeds`, `expiry.TestADrillDeletesNothingOfTheLiveSites` |
 | An abandonment | `expiry/losses_test.go`, `expiry.TestTheArchiveKeepsWhatAnAbsentServerWouldNeedAsTheOnlySurvivor` |
 | Retiring | `expiry.TestARetiredSubjectsStateGoesWithItsLastEntry` |
-| A new build | `expiry.TestABuildThatCannotReadABeginningNeverStartsItsSubjectEmpty` |
+| A new build | `expiry.TestABuildThatCannotReadABeginningNeverStartsItsSubjectEmpty`, `expiry.TestInADeployOnlyTheBuildsThatCanReadABeginningAreGivenItsSubject` |
 | An unfinished upgrade | Nothing is dated or reported before format 7. `shard.TestASegmentOfVersionSixIsDatedByALaterSeal` |
-| A move or drain, a parked or hung handler, a full inbox, another site, TypeScript | Not yet tried |
+| A move or drain, a parked or hung handler, a full inbox, another site, a real TypeScript child | Not yet tried |
 
 ## What remains
 
-1. The setting `keep_history`, a command that shows what would go and then confirms, and the holds and the oldest entry in the status.
-2. Readers: `journal read`, `verify`, `export`, the console, `describe` and listings must say where history begins.
-3. TypeScript must be able to read a beginning under other code, and to upgrade one.
-4. A build that cannot read a beginning stops its subject, but is still given it.
-5. The manual, a guide to personal data, the seeded days, a long run on real processes, and figures.
+1. The setting `keep_history`, a command that shows what would go and then confirms, the holds and the oldest entry in the status, and the manual.
+2. The pairs above that are not yet tried, and the console's journal in a browser.
+3. The seeded days with expiry on. Their checker reads whole journals, so it must keep what it has read before that goes.
+4. An hour on real processes, and figures: what expiry does to the other subjects' p99, and whether it keeps up with a terminal's peak.
 
 These are known to be wrong or wanting:
 

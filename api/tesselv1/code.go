@@ -19,3 +19,6 @@ func (f *Form) Title() string {
 	}
 	return fmt.Sprintf("event %q", f.GetName())
 }
+
+// IsBeginning reports whether the form is that of the state which stands for a subject's expired entries.
+func (f *Form) IsBeginning() bool { return !f.GetAction() && f.GetName() == "" }

@@ -99,8 +99,10 @@ type KindCode struct {
 	Commands []string `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Messages to its retired subjects are counted, and not parked.
 	DropsLateMessages bool `protobuf:"varint,730,opt,name=drops_late_messages,json=dropsLateMessages,proto3" json:"drops_late_messages,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The versions of its state that it reads. Empty if the host does not say.
+	StateVersions []uint32 `protobuf:"varint,172,rep,packed,name=state_versions,json=stateVersions,proto3" json:"state_versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KindCode) Reset() {
@@ -175,7 +177,14 @@ func (x *KindCode) GetDropsLateMessages() bool {
 	return false
 }
 
-// Form is one version of an event, or of an action's payload. Lists of forms are
+func (x *KindCode) GetStateVersions() []uint32 {
+	if x != nil {
+		return x.StateVersions
+	}
+	return nil
+}
+
+// Form is one version of an event, of an action's payload, or with no name of a subject's beginning. Lists of forms are
 // in order of name, the events first.
 type Form struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -403,14 +412,15 @@ const file_tessel_v1_code_proto_rawDesc = "" +
 	"\x04Code\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12)\n" +
-	"\x05kinds\x18\x03 \x03(\v2\x13.tessel.v1.KindCodeR\x05kinds\"\xec\x01\n" +
+	"\x05kinds\x18\x03 \x03(\v2\x13.tessel.v1.KindCodeR\x05kinds\"\x9e\x02\n" +
 	"\bKindCode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\treads_all\x18\x02 \x01(\bR\breadsAll\x12%\n" +
 	"\x05reads\x18\x03 \x03(\v2\x0f.tessel.v1.FormR\x05reads\x12'\n" +
 	"\x06writes\x18\x04 \x03(\v2\x0f.tessel.v1.FormR\x06writes\x12$\n" +
 	"\bcommands\x18\x05 \x03(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\bcommands\x129\n" +
-	"\x13drops_late_messages\x18\xda\x05 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\x11dropsLateMessages\"L\n" +
+	"\x13drops_late_messages\x18\xda\x05 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\x11dropsLateMessages\x120\n" +
+	"\x0estate_versions\x18\xac\x01 \x03(\rB\b\xf8\xf3(\a\x80\xf4(\x01R\rstateVersions\"L\n" +
 	"\x04Form\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x16\n" +

@@ -498,11 +498,16 @@ func (x *Refusal) GetHistoryBegins() *HistoryStart {
 	return nil
 }
 
-// HistoryStart is the position and hash of a journal's last expired entry.
+// HistoryStart is where a journal begins, once its first entries have expired.
 type HistoryStart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	AfterHash     []byte                 `protobuf:"bytes,2,opt,name=after_hash,json=afterHash,proto3" json:"after_hash,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position and hash of the last of those.
+	After     uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	AfterHash []byte `protobuf:"bytes,2,opt,name=after_hash,json=afterHash,proto3" json:"after_hash,omitempty"`
+	// All of them were saved by this time.
+	SavedByUnixMs int64 `protobuf:"varint,3,opt,name=saved_by_unix_ms,json=savedByUnixMs,proto3" json:"saved_by_unix_ms,omitempty"`
+	// The last tractor that wrote any of them.
+	Tractor       string `protobuf:"bytes,4,opt,name=tractor,proto3" json:"tractor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +556,20 @@ func (x *HistoryStart) GetAfterHash() []byte {
 	return nil
 }
 
+func (x *HistoryStart) GetSavedByUnixMs() int64 {
+	if x != nil {
+		return x.SavedByUnixMs
+	}
+	return 0
+}
+
+func (x *HistoryStart) GetTractor() string {
+	if x != nil {
+		return x.Tractor
+	}
+	return ""
+}
+
 var File_tessel_v1_request_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_request_proto_rawDesc = "" +
@@ -591,11 +610,13 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12H\n" +
-	"\x0ehistory_begins\x18\x04 \x01(\v2\x17.tessel.v1.HistoryStartB\b\xf8\xf3(\a\x80\xf4(\x01R\rhistoryBegins\"I\n" +
+	"\x0ehistory_begins\x18\x04 \x01(\v2\x17.tessel.v1.HistoryStartB\b\xf8\xf3(\a\x80\xf4(\x01R\rhistoryBegins\"\x8c\x01\n" +
 	"\fHistoryStart\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
-	"after_hash\x18\x02 \x01(\fR\tafterHash:\x04\xf8\xf3(\a*p\n" +
+	"after_hash\x18\x02 \x01(\fR\tafterHash\x12'\n" +
+	"\x10saved_by_unix_ms\x18\x03 \x01(\x03R\rsavedByUnixMs\x12\x18\n" +
+	"\atractor\x18\x04 \x01(\tR\atractor:\x04\xf8\xf3(\a*p\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05SAVED\x10\x01\x12\n" +

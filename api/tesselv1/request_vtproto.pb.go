@@ -138,6 +138,8 @@ func (m *HistoryStart) CloneVT() *HistoryStart {
 	}
 	r := new(HistoryStart)
 	r.After = m.After
+	r.SavedByUnixMs = m.SavedByUnixMs
+	r.Tractor = m.Tractor
 	if rhs := m.AfterHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -516,6 +518,18 @@ func (m *HistoryStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Tractor) > 0 {
+		i -= len(m.Tractor)
+		copy(dAtA[i:], m.Tractor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tractor)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.SavedByUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedByUnixMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.AfterHash) > 0 {
 		i -= len(m.AfterHash)
 		copy(dAtA[i:], m.AfterHash)
@@ -685,6 +699,13 @@ func (m *HistoryStart) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.After))
 	}
 	l = len(m.AfterHash)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SavedByUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedByUnixMs))
+	}
+	l = len(m.Tractor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1695,6 +1716,57 @@ func (m *HistoryStart) UnmarshalVT(dAtA []byte) error {
 			if m.AfterHash == nil {
 				m.AfterHash = []byte{}
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedByUnixMs", wireType)
+			}
+			m.SavedByUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedByUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tractor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tractor = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -2744,6 +2816,61 @@ func (m *HistoryStart) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AfterHash = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedByUnixMs", wireType)
+			}
+			m.SavedByUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedByUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tractor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Tractor = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -520,8 +520,10 @@ type Description struct {
 	Undelivered      []*Undelivered `protobuf:"bytes,52,rep,name=undelivered,proto3" json:"undelivered,omitempty"`
 	UndeliveredCount uint32         `protobuf:"varint,53,opt,name=undelivered_count,json=undeliveredCount,proto3" json:"undelivered_count,omitempty"`
 	// Its last entry has retired it.
-	Retired bool              `protobuf:"varint,54,opt,name=retired,proto3" json:"retired,omitempty"`
-	Labels  map[string]string `protobuf:"bytes,730,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Retired bool `protobuf:"varint,54,opt,name=retired,proto3" json:"retired,omitempty"`
+	// Absent while none of its entries has expired.
+	HistoryBegins *HistoryStart     `protobuf:"bytes,172,opt,name=history_begins,json=historyBegins,proto3" json:"history_begins,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,730,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Absent unless it has a due time.
 	Due *Due `protobuf:"bytes,731,opt,name=due,proto3" json:"due,omitempty"`
 	// The latest of its messages that their receivers refused, oldest first.
@@ -725,6 +727,13 @@ func (x *Description) GetRetired() bool {
 		return x.Retired
 	}
 	return false
+}
+
+func (x *Description) GetHistoryBegins() *HistoryStart {
+	if x != nil {
+		return x.HistoryBegins
+	}
+	return nil
 }
 
 func (x *Description) GetLabels() map[string]string {
@@ -1370,6 +1379,8 @@ type CommitmentPage struct {
 	Commitments []*Commitment          `protobuf:"bytes,1,rep,name=commitments,proto3" json:"commitments,omitempty"`
 	// Empty on the last page. A page before the last may be short, or empty.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// It leaves out settled commitments whose opening entries have expired.
+	SomeExpired   bool `protobuf:"varint,3,opt,name=some_expired,json=someExpired,proto3" json:"some_expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1416,6 +1427,13 @@ func (x *CommitmentPage) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *CommitmentPage) GetSomeExpired() bool {
+	if x != nil {
+		return x.SomeExpired
+	}
+	return false
 }
 
 type GetCommitmentRequest struct {
@@ -2081,8 +2099,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"M\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12 \n" +
-	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\xc0\n" +
-	"\n" +
+	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\x8b\v\n" +
 	"\vDescription\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2110,7 +2127,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\fparked_count\x183 \x01(\rR\vparkedCount\x128\n" +
 	"\vundelivered\x184 \x03(\v2\x16.tessel.v1.UndeliveredR\vundelivered\x12+\n" +
 	"\x11undelivered_count\x185 \x01(\rR\x10undeliveredCount\x12\"\n" +
-	"\aretired\x186 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\aretired\x12E\n" +
+	"\aretired\x186 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\aretired\x12I\n" +
+	"\x0ehistory_begins\x18\xac\x01 \x01(\v2\x17.tessel.v1.HistoryStartB\b\xf8\xf3(\a\x80\xf4(\x01R\rhistoryBegins\x12E\n" +
 	"\x06labels\x18\xda\x05 \x03(\v2\".tessel.v1.Description.LabelsEntryB\b\xf8\xf3(\a\x80\xf4(\x01R\x06labels\x12+\n" +
 	"\x03due\x18\xdb\x05 \x01(\v2\x0e.tessel.v1.DueB\b\xf8\xf3(\a\x80\xf4(\x01R\x03due\x12O\n" +
 	"\x10refused_messages\x18\xdc\x05 \x03(\v2\x19.tessel.v1.RefusedMessageB\b\xf8\xf3(\a\x80\xf4(\x01R\x0frefusedMessages\x12V\n" +
@@ -2180,10 +2198,11 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\awaiting\x18\xda\x05 \x01(\bB\x04\xf8\xf3(\aR\awaiting\x12&\n" +
 	"\vby_deadline\x18\xdb\x05 \x01(\bB\x04\xf8\xf3(\aR\n" +
 	"byDeadlineB\v\n" +
-	"\t_reopened\"q\n" +
+	"\t_reopened\"\x9e\x01\n" +
 	"\x0eCommitmentPage\x127\n" +
 	"\vcommitments\x18\x01 \x03(\v2\x15.tessel.v1.CommitmentR\vcommitments\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"@\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12+\n" +
+	"\fsome_expired\x18\x03 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\vsomeExpired\"@\n" +
 	"\x14GetCommitmentRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"k\n" +
@@ -2318,27 +2337,28 @@ var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*TractorStatus)(nil),                // 30: tessel.v1.TractorStatus
 	(*Parked)(nil),                       // 31: tessel.v1.Parked
 	(*Undelivered)(nil),                  // 32: tessel.v1.Undelivered
-	(*Due)(nil),                          // 33: tessel.v1.Due
-	(*RefusedMessage)(nil),               // 34: tessel.v1.RefusedMessage
-	(*DiscardedMessages)(nil),            // 35: tessel.v1.DiscardedMessages
-	(*timestamppb.Timestamp)(nil),        // 36: google.protobuf.Timestamp
-	(*Snapshot)(nil),                     // 37: tessel.v1.Snapshot
-	(*RejectedStep)(nil),                 // 38: tessel.v1.RejectedStep
-	(CommitmentState)(0),                 // 39: tessel.v1.CommitmentState
-	(*GetStateRequest)(nil),              // 40: tessel.v1.GetStateRequest
-	(*FollowFeedRequest)(nil),            // 41: tessel.v1.FollowFeedRequest
-	(*ListSubjectsRequest)(nil),          // 42: tessel.v1.ListSubjectsRequest
-	(*ListParkedRequest)(nil),            // 43: tessel.v1.ListParkedRequest
-	(*RetryParkedRequest)(nil),           // 44: tessel.v1.RetryParkedRequest
-	(*DiscardParkedRequest)(nil),         // 45: tessel.v1.DiscardParkedRequest
-	(*DiscardMessagesRequest)(nil),       // 46: tessel.v1.DiscardMessagesRequest
-	(*SubjectState)(nil),                 // 47: tessel.v1.SubjectState
-	(*FeedPage)(nil),                     // 48: tessel.v1.FeedPage
-	(*SubjectPage)(nil),                  // 49: tessel.v1.SubjectPage
-	(*ParkedPage)(nil),                   // 50: tessel.v1.ParkedPage
-	(*RetryParkedResponse)(nil),          // 51: tessel.v1.RetryParkedResponse
-	(*DiscardParkedResponse)(nil),        // 52: tessel.v1.DiscardParkedResponse
-	(*DiscardMessagesResponse)(nil),      // 53: tessel.v1.DiscardMessagesResponse
+	(*HistoryStart)(nil),                 // 33: tessel.v1.HistoryStart
+	(*Due)(nil),                          // 34: tessel.v1.Due
+	(*RefusedMessage)(nil),               // 35: tessel.v1.RefusedMessage
+	(*DiscardedMessages)(nil),            // 36: tessel.v1.DiscardedMessages
+	(*timestamppb.Timestamp)(nil),        // 37: google.protobuf.Timestamp
+	(*Snapshot)(nil),                     // 38: tessel.v1.Snapshot
+	(*RejectedStep)(nil),                 // 39: tessel.v1.RejectedStep
+	(CommitmentState)(0),                 // 40: tessel.v1.CommitmentState
+	(*GetStateRequest)(nil),              // 41: tessel.v1.GetStateRequest
+	(*FollowFeedRequest)(nil),            // 42: tessel.v1.FollowFeedRequest
+	(*ListSubjectsRequest)(nil),          // 43: tessel.v1.ListSubjectsRequest
+	(*ListParkedRequest)(nil),            // 44: tessel.v1.ListParkedRequest
+	(*RetryParkedRequest)(nil),           // 45: tessel.v1.RetryParkedRequest
+	(*DiscardParkedRequest)(nil),         // 46: tessel.v1.DiscardParkedRequest
+	(*DiscardMessagesRequest)(nil),       // 47: tessel.v1.DiscardMessagesRequest
+	(*SubjectState)(nil),                 // 48: tessel.v1.SubjectState
+	(*FeedPage)(nil),                     // 49: tessel.v1.FeedPage
+	(*SubjectPage)(nil),                  // 50: tessel.v1.SubjectPage
+	(*ParkedPage)(nil),                   // 51: tessel.v1.ParkedPage
+	(*RetryParkedResponse)(nil),          // 52: tessel.v1.RetryParkedResponse
+	(*DiscardParkedResponse)(nil),        // 53: tessel.v1.DiscardParkedResponse
+	(*DiscardMessagesResponse)(nil),      // 54: tessel.v1.DiscardMessagesResponse
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	23, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
@@ -2353,70 +2373,71 @@ var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	7,  // 9: tessel.v1.Description.action_wait:type_name -> tessel.v1.ActionWait
 	31, // 10: tessel.v1.Description.parked:type_name -> tessel.v1.Parked
 	32, // 11: tessel.v1.Description.undelivered:type_name -> tessel.v1.Undelivered
-	22, // 12: tessel.v1.Description.labels:type_name -> tessel.v1.Description.LabelsEntry
-	33, // 13: tessel.v1.Description.due:type_name -> tessel.v1.Due
-	34, // 14: tessel.v1.Description.refused_messages:type_name -> tessel.v1.RefusedMessage
-	35, // 15: tessel.v1.Description.discarded_messages:type_name -> tessel.v1.DiscardedMessages
-	31, // 16: tessel.v1.Description.discarded_parked:type_name -> tessel.v1.Parked
-	36, // 17: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
-	26, // 18: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
-	37, // 19: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
-	26, // 20: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
-	38, // 21: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
-	39, // 22: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
-	36, // 23: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
-	36, // 24: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
-	27, // 25: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
-	39, // 26: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
-	36, // 27: tessel.v1.ResolveCommitmentRequest.report_by:type_name -> google.protobuf.Timestamp
-	27, // 28: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
-	0,  // 29: tessel.v1.ReportCommitmentRequest.outcome:type_name -> tessel.v1.ReportCommitmentRequest.Outcome
-	39, // 30: tessel.v1.ReportCommitmentResponse.state:type_name -> tessel.v1.CommitmentState
-	23, // 31: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
-	1,  // 32: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
-	4,  // 33: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
-	5,  // 34: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
-	40, // 35: tessel.v1.Subjects.GetState:input_type -> tessel.v1.GetStateRequest
-	8,  // 36: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
-	8,  // 37: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	41, // 38: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
-	10, // 39: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	42, // 40: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
-	12, // 41: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	14, // 42: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	15, // 43: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	16, // 44: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	18, // 45: tessel.v1.Subjects.ReportCommitment:input_type -> tessel.v1.ReportCommitmentRequest
-	20, // 46: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
-	43, // 47: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
-	44, // 48: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
-	45, // 49: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
-	46, // 50: tessel.v1.Subjects.DiscardMessages:input_type -> tessel.v1.DiscardMessagesRequest
-	24, // 51: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	2,  // 52: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	24, // 53: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	6,  // 54: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	47, // 55: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
-	9,  // 56: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	9,  // 57: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	48, // 58: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	11, // 59: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	49, // 60: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	13, // 61: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	27, // 62: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	17, // 63: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	17, // 64: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	19, // 65: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
-	21, // 66: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
-	50, // 67: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
-	51, // 68: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
-	52, // 69: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
-	53, // 70: tessel.v1.Subjects.DiscardMessages:output_type -> tessel.v1.DiscardMessagesResponse
-	51, // [51:71] is the sub-list for method output_type
-	31, // [31:51] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	33, // 12: tessel.v1.Description.history_begins:type_name -> tessel.v1.HistoryStart
+	22, // 13: tessel.v1.Description.labels:type_name -> tessel.v1.Description.LabelsEntry
+	34, // 14: tessel.v1.Description.due:type_name -> tessel.v1.Due
+	35, // 15: tessel.v1.Description.refused_messages:type_name -> tessel.v1.RefusedMessage
+	36, // 16: tessel.v1.Description.discarded_messages:type_name -> tessel.v1.DiscardedMessages
+	31, // 17: tessel.v1.Description.discarded_parked:type_name -> tessel.v1.Parked
+	37, // 18: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
+	26, // 19: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
+	38, // 20: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
+	26, // 21: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
+	39, // 22: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
+	40, // 23: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
+	37, // 24: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
+	37, // 25: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
+	27, // 26: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
+	40, // 27: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
+	37, // 28: tessel.v1.ResolveCommitmentRequest.report_by:type_name -> google.protobuf.Timestamp
+	27, // 29: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
+	0,  // 30: tessel.v1.ReportCommitmentRequest.outcome:type_name -> tessel.v1.ReportCommitmentRequest.Outcome
+	40, // 31: tessel.v1.ReportCommitmentResponse.state:type_name -> tessel.v1.CommitmentState
+	23, // 32: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
+	1,  // 33: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
+	4,  // 34: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
+	5,  // 35: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
+	41, // 36: tessel.v1.Subjects.GetState:input_type -> tessel.v1.GetStateRequest
+	8,  // 37: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
+	8,  // 38: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
+	42, // 39: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
+	10, // 40: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	43, // 41: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	12, // 42: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	14, // 43: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	15, // 44: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	16, // 45: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	18, // 46: tessel.v1.Subjects.ReportCommitment:input_type -> tessel.v1.ReportCommitmentRequest
+	20, // 47: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
+	44, // 48: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
+	45, // 49: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
+	46, // 50: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
+	47, // 51: tessel.v1.Subjects.DiscardMessages:input_type -> tessel.v1.DiscardMessagesRequest
+	24, // 52: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	2,  // 53: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	24, // 54: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	6,  // 55: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	48, // 56: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
+	9,  // 57: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	9,  // 58: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	49, // 59: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	11, // 60: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	50, // 61: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	13, // 62: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	27, // 63: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	17, // 64: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	17, // 65: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	19, // 66: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
+	21, // 67: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
+	51, // 68: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	52, // 69: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	53, // 70: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	54, // 71: tessel.v1.Subjects.DiscardMessages:output_type -> tessel.v1.DiscardMessagesResponse
+	52, // [52:72] is the sub-list for method output_type
+	32, // [32:52] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_subjects_proto_init() }

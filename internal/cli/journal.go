@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"github.com/spf13/cobra"
 
@@ -59,7 +60,7 @@ func verifyCommand() *cobra.Command {
 
 func (r *remote) head(ctx context.Context, subject string) (verify.Head, error) {
 	description, err := r.describe(ctx, subject)
-	return verify.Head{Subject: subject, Position: description.GetPosition(), Hash: description.GetHash()}, err
+	return verify.Head{Subject: subject, Position: description.GetPosition(), Hash: description.GetHash(), After: verify.StartOf(description.GetHistoryBegins())}, err
 }
 
 func (r *remote) verifyServer(ctx context.Context, subject string) (verify.Head, error) {
@@ -72,8 +73,8 @@ func (r *remote) verifyServer(ctx context.Context, subject string) (verify.Head,
 
 // walk visits a journal's entries up to a head, each once it is checked.
 func (r *remote) walk(ctx context.Context, head verify.Head, visit func(*tesselv1.JournalEntry) error) error {
-	chain, left := verify.NewChain(head.Subject), head.Position
-	for link, err := range r.Journal(ctx, &tesselv1.ReadJournalRequest{Subject: head.Subject, Raw: true}) {
+	chain, left := head.Chain(), head.Position-head.Read().After
+	for link, err := range r.Journal(ctx, head.Read()) {
 		if left == 0 {
 			break
 		}
@@ -133,6 +134,9 @@ func (r *remote) verdict(head verify.Head, err error) error {
 		}{whole{true}, head})
 	default:
 		_, err = fmt.Fprintf(r.out, "%s is whole up to position %d, whose hash is %s\n", render.Text(head.Subject), head.Position, base64.StdEncoding.EncodeToString(head.Hash))
+		if err == nil && head.After != nil {
+			_, err = fmt.Fprintf(r.out, "its entries up to position %d have expired, and were not checked\n", head.After.Position)
+		}
 	}
 	return err
 }
@@ -172,4 +176,24 @@ func (r *remote) export(ctx context.Context, head verify.Head, to io.Writer) err
 	lines := &remote{json: true, out: out}
 	err := r.walk(ctx, head, func(link *tesselv1.JournalEntry) error { return emit(lines, link, nil) })
 	return cmp.Or(err, out.Flush())
+}
+
+type journalReader = func(context.Context, *tesselv1.ReadJournalRequest) iter.Seq2[*tesselv1.JournalEntry, error]
+
+// fromOldest moves a read from the first entry on to the oldest that is left, and says so.
+func fromOldest(ctx context.Context, read journalReader, first *tesselv1.ReadJournalRequest, notes io.Writer) iter.Seq2[*tesselv1.JournalEntry, error] {
+	return func(yield func(*tesselv1.JournalEntry, error) bool) {
+		begun := first.After > 0
+		for entry, err := range read(ctx, first) {
+			if !begun && refusal.Is(err, refusal.Expired) {
+				begins := refusal.From(err).HistoryBegins
+				fmt.Fprintf(notes, "the entries up to position %d have expired\n", begins.GetAfter())
+				read(ctx, &tesselv1.ReadJournalRequest{Subject: first.Subject, After: begins.GetAfter(), AfterHash: begins.GetAfterHash()})(yield)
+				return
+			}
+			if begun = true; !yield(entry, err) {
+				return
+			}
+		}
+	}
 }

@@ -204,7 +204,7 @@ func journalCommand() *cobra.Command {
 			}
 			read = r.client.Follow
 		}
-		for entry, err := range read(ctx, first) {
+		for entry, err := range fromOldest(ctx, read, first, cmd.ErrOrStderr()) {
 			if *follow && ctx.Err() != nil {
 				break
 			}

@@ -18,12 +18,11 @@ import (
 // expiredError is the Cause of a SealedError. Whoever may pass over lost history may pass over this.
 type expiredError struct {
 	subject string
-	through uint64
-	hash    []byte
+	begins  *tesselv1.HistoryStart
 }
 
 func (e *expiredError) Error() string {
-	return fmt.Sprintf("the entries of %s through %d have expired", e.subject, e.through)
+	return fmt.Sprintf("the entries of %s through %d have expired", e.subject, e.begins.After)
 }
 
 func (e *expiredError) Is(target error) bool { return target == ErrLost }
@@ -38,7 +37,7 @@ func (e *SealedError) Expired() *tesselv1.Refusal {
 		return nil
 	}
 	refused := refusal.New(refusal.Expired, "%v", expired)
-	refused.HistoryBegins = &tesselv1.HistoryStart{After: expired.through, AfterHash: expired.hash}
+	refused.HistoryBegins = expired.begins
 	return refused
 }
 
@@ -54,6 +53,15 @@ func (v *view) beginningOf(h *head) *pb.BeginningRow {
 	return row
 }
 
+// historyStart returns nil then too.
+func (v *view) historyStart(h *head) *tesselv1.HistoryStart {
+	row := v.beginningOf(h)
+	if row == nil {
+		return nil
+	}
+	return &tesselv1.HistoryStart{After: h.ExpiredThrough, AfterHash: row.Hash, SavedByUnixMs: row.SavedByUnixMs, Tractor: row.Tractor}
+}
+
 // firstHash is the one that a subject's oldest entry follows.
 func (v *view) firstHash(h *head) chain.Hash {
 	if h.ExpiredThrough == 0 {
@@ -65,7 +73,7 @@ func (v *view) firstHash(h *head) chain.Hash {
 // checkKept ends a read of the entries after a position, if some have expired.
 func (v *view) checkKept(h *head, after uint64) {
 	if after < h.ExpiredThrough {
-		must(&SealedError{Through: h.ExpiredThrough, Cause: &expiredError{h.subject, h.ExpiredThrough, v.beginningOf(h).Hash}})
+		must(&SealedError{Through: h.ExpiredThrough, Cause: &expiredError{h.subject, v.historyStart(h)}})
 	}
 }
 

@@ -115,7 +115,7 @@ func (m *Machine) expire(e *pb.Expire) *tesselv1.Refusal {
 	}
 	for _, b := range e.Beginnings {
 		if due[b.Subject] == b {
-			m.saveBeginning(m.head(b.Subject), b)
+			m.saveBeginning(m.head(b.Subject), b, m.segmentAt(e.Span.DatedBy).SealedUnixMs)
 			m.heads.endCommand()
 		}
 	}
@@ -158,8 +158,18 @@ func checkBeginning(h *head, b *pb.Beginning) *tesselv1.Refusal {
 	}
 }
 
-func (m *Machine) saveBeginning(h *head, b *pb.Beginning) {
-	m.write(beginningKey(h.subject), &pb.BeginningRow{Hash: b.Hash, Opened: m.ordinalAfter(h, m.beginningOf(h).GetOpened(), b.Openings)})
+func (m *Machine) saveBeginning(h *head, b *pb.Beginning, savedByUnixMS int64) {
+	row := cmp.Or(m.beginningOf(h), new(pb.BeginningRow))
+	row.Hash, row.SavedByUnixMs, row.Opened = b.Hash, savedByUnixMS, m.ordinalAfter(h, row.Opened, b.Openings)
+	for _, end := range b.TractorEpochs {
+		m.write(epochEndKey(h.subject, end.Epoch), end)
+		row.Tractor = cmp.Or(m.run(end.Run).GetHost().GetName(), row.Tractor)
+	}
+	m.dropSignposts(h, row)
+	m.write(beginningKey(h.subject), row)
+	if b.Snapshot != nil && !h.Retired {
+		m.write(formsTable.key().last(h.subject), &pb.FormsRow{Forms: m.forms(h.subject).WithBeginning(b.Snapshot.Version)})
+	}
 	ended := h.Retired && b.Through == h.position
 	if b.Snapshot != nil && !ended {
 		m.write(firstStateKey(h.subject), b.Snapshot)
@@ -168,9 +178,6 @@ func (m *Machine) saveBeginning(h *head, b *pb.Beginning) {
 	}
 	if ended {
 		m.replaceLabels(h.subject, m.labelsOf(h.subject), new(pb.LabelsRow))
-	}
-	for _, end := range b.TractorEpochs {
-		m.write(epochEndKey(h.subject, end.Epoch), end)
 	}
 	rare := h.rare()
 	rare.Snapshots = slices.DeleteFunc(rare.Snapshots, func(position uint64) bool {
@@ -184,6 +191,21 @@ func (m *Machine) saveBeginning(h *head, b *pb.Beginning) {
 	}
 	h.ExpiredThrough = b.Through
 	m.save(h)
+}
+
+// dropSignposts keeps the last that leads to an expired opening, from which a listing finds the later ones.
+func (m *Machine) dropSignposts(h *head, row *pb.BeginningRow) {
+	var passed []uint64
+	prefix := openedTable.of(h.subject)
+	m.scan(slices.Clone(prefix).number(row.Signpost), slices.Clone(prefix).number(row.Opened), func(key, _ []byte) bool {
+		if before, signpost := cutNumber(key[len(prefix):]); len(signpost) > 0 {
+			passed, row.Signpost = append(passed, before), before
+		}
+		return true
+	})
+	for _, before := range passed[:max(len(passed), 1)-1] {
+		m.remove(signpostKey(h.subject, before+1))
+	}
 }
 
 // ordinalAfter counts some of a journal's openings on from an ordinal. The commitments of rejected steps have ordinals too.

@@ -44,8 +44,8 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 	if l.expiredKey != nil && len(l.found) == 0 && l.token == "" && q.GetPageToken() == "" {
 		must(l.expiredKey)
 	}
-	page := &tesselv1.CommitmentPage{Commitments: l.found, NextPageToken: l.token}
-	return &pb.Answer{Answer: &pb.Answer_Commitments{Commitments: page}, PassedExpired: l.passedExpired}
+	page := &tesselv1.CommitmentPage{Commitments: l.found, NextPageToken: l.token, SomeExpired: l.passedExpired}
+	return &pb.Answer{Answer: &pb.Answer_Commitments{Commitments: page}}
 }
 
 // commitmentPager fills one page. Those of its methods that return false have ended it, and set token.

@@ -145,6 +145,7 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	}
 	labels := v.labelsOf(h.subject)
 	d.ActionWait, d.Labels, d.Due = v.actionWait(h), LabelMap(labels), labels.GetDue()
+	d.HistoryBegins = v.historyStart(h)
 	share := page{items: describedItems, bytes: limits.PageBytes / 4}
 	d.Inbox = v.inbox(h, 0, share).Items
 	// Where the subject is bound for must show, however long the queue before that wish.

@@ -18,7 +18,7 @@ func (lostHistory) Query(context.Context, uint32, *pb.Query) (*pb.Answer, error)
 }
 
 func TestAnUnreadableJournalKeepsOnlyItsOwnSubjectFromRetiring(t *testing.T) {
-	err := checkNeverOnBoard(t.Context(), shard{backend: lostHistory{}}, "yard/job/1", 5)
+	err := checkNeverOnBoard(t.Context(), shard{backend: lostHistory{}}, "yard/job/1", 0, 5)
 	require.True(t, refusal.Is(err, refusal.WrongState), "a command over many subjects goes on past this, and not %v", err)
 	require.ErrorContains(t, err, "a segment is lost")
 }

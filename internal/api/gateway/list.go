@@ -28,17 +28,26 @@ func (s *service) ListCommitments(ctx context.Context, req *tesselv1.ListCommitm
 	if req.ByDeadline {
 		return at.listByDeadline(ctx, req, unwanted)
 	}
+	var someExpired bool
+	var keyExpired error
 	commitments, next, err := fillPage(at, first, last, req, func(from shard, token string, limit uint32) ([]*tesselv1.Commitment, string, error) {
 		part := req.CloneVT()
 		part.PageToken, part.Limit = token, limit
 		answer, err := from.query(ctx, &pb.Query{Query: &pb.Query_Commitments{Commitments: part}})
+		if refusal.Is(err, refusal.Expired) { // Another shard may have a later claim of the key.
+			keyExpired, err = err, nil
+		}
+		someExpired = someExpired || keyExpired != nil || answer.GetCommitments().GetSomeExpired()
 		found := slices.DeleteFunc(answer.GetCommitments().GetCommitments(), unwanted)
 		return found, answer.GetCommitments().GetNextPageToken(), err
 	})
+	if err == nil && len(commitments) == 0 && next == "" && req.PageToken == "" {
+		err = keyExpired
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &tesselv1.CommitmentPage{Commitments: commitments, NextPageToken: next}, nil
+	return &tesselv1.CommitmentPage{Commitments: commitments, NextPageToken: next, SomeExpired: someExpired}, nil
 }
 
 // listRequest asks for a page of what one subject, or a whole site, has.

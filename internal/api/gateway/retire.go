@@ -44,11 +44,19 @@ func checkIdleSince(req *tesselv1.RetireSubjectRequest) *tesselv1.Refusal {
 // checkIdle passes a subject that has retired already, so that a repeat gets the first answer.
 func checkIdle(ctx context.Context, at shard, req *tesselv1.RetireSubjectRequest, head uint64) error {
 	described, err := at.query(ctx, &pb.Query{Query: &pb.Query_Describe{Describe: &tesselv1.DescribeRequest{Subject: req.Subject}}})
+	begins := described.GetDescription().GetHistoryBegins()
 	switch subject := described.GetDescription(); {
 	case err != nil || subject.GetRetired():
 		return err
 	case subject.GetTractor() != nil:
 		return belongsTo(req.Subject, subject.Tractor.Name)
+	case begins.GetTractor() != "":
+		return belongsTo(req.Subject, begins.Tractor)
+	case begins != nil && begins.After >= head:
+		if by := time.UnixMilli(begins.SavedByUnixMs); !by.Before(req.IdleSince.AsTime()) {
+			return refusal.New(refusal.WrongState, "%s may not be idle: its entries have expired, and the last may be as late as %s", req.Subject, by.UTC().Format(time.RFC3339))
+		}
+		return nil
 	}
 	read := &tesselv1.ReadJournalRequest{Subject: req.Subject, After: max(head, 1) - 1, Limit: 1, AnyHistory: true}
 	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: read}})
@@ -62,7 +70,7 @@ func checkIdle(ctx context.Context, at shard, req *tesselv1.RetireSubjectRequest
 	if last := entries[0].Entry.Time.AsTime(); !last.Before(req.IdleSince.AsTime()) {
 		return refusal.New(refusal.WrongState, "%s is not idle: it took a step at %s", req.Subject, last.Format(time.RFC3339))
 	}
-	return checkNeverOnBoard(ctx, at, req.Subject, head)
+	return checkNeverOnBoard(ctx, at, req.Subject, begins.GetAfter(), head)
 }
 
 func belongsTo(subject, tractor string) error {
@@ -70,8 +78,8 @@ func belongsTo(subject, tractor string) error {
 }
 
 // checkNeverOnBoard asks the journal, since the servers forget a tractor that is off.
-func checkNeverOnBoard(ctx context.Context, at shard, subject string, head uint64) error {
-	for after := uint64(0); after < head; {
+func checkNeverOnBoard(ctx context.Context, at shard, subject string, after, head uint64) error {
+	for after < head {
 		read := &tesselv1.ReadJournalRequest{Subject: subject, After: after, AnyHistory: true}
 		answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: read}})
 		if err != nil {

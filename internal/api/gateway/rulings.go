@@ -33,7 +33,7 @@ func (s *service) checkFirstDoubt(ctx context.Context, c *tesselv1.Commitment, s
 	switch {
 	case ended && traced.GetHandedBack():
 		return later
-	case ended || err != nil:
+	case ended || err != nil && !refusal.Is(err, refusal.Expired):
 		return err
 	}
 	return refusal.New(refusal.WrongState, "commitment %s may have had an earlier release than that at position %d; find out what became of that call, and name that position in the ruling",

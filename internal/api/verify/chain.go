@@ -17,6 +17,8 @@ type Head struct {
 	Subject  string `json:"subject"`
 	Position uint64 `json:"position,string"`
 	Hash     []byte `json:"hash"`
+	// After is nil unless the first entries have expired.
+	After *Start `json:"expired_through,omitempty"`
 }
 
 // Break is the first place at which a journal is not as it was saved.
@@ -45,6 +47,39 @@ type Chain struct {
 
 // NewChain returns the chain of a subject that has no entry yet.
 func NewChain(subject string) *Chain { return &Chain{subject: subject, hash: chain.Origin(subject)} }
+
+// Start is the last entry that has expired. A chain that follows it vouches only for the later ones.
+type Start struct {
+	Position uint64 `json:"position,string"`
+	Hash     []byte `json:"hash"`
+}
+
+// StartOf returns nil for a journal that is whole.
+func StartOf(begins *tesselv1.HistoryStart) *Start {
+	if begins == nil {
+		return nil
+	}
+	return &Start{begins.After, begins.AfterHash}
+}
+
+// Chain returns that of a journal, before the first entry that it has.
+func (h Head) Chain() *Chain {
+	c := NewChain(h.Subject)
+	if h.After != nil {
+		c.position = h.After.Position
+		copy(c.hash[:], h.After.Hash)
+	}
+	return c
+}
+
+// Read asks for the entries of that chain.
+func (h Head) Read() *tesselv1.ReadJournalRequest {
+	read := &tesselv1.ReadJournalRequest{Subject: h.Subject, Raw: true}
+	if h.After != nil {
+		read.After, read.AfterHash = h.After.Position, h.After.Hash
+	}
+	return read
+}
 
 // Add takes the next entry, which must have its raw bytes.
 func (c *Chain) Add(link *tesselv1.JournalEntry) error {

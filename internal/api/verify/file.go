@@ -33,7 +33,7 @@ func File(file io.Reader) (Head, error) {
 		return Head{}, err
 	}
 	head := title.Head
-	for c := NewChain(head.Subject); ; {
+	for c := head.Chain(); ; {
 		var broken *Break
 		switch line, err := in.next(); {
 		case errors.Is(err, io.EOF):
@@ -64,6 +64,9 @@ func readTitle(in *lines) (title Title, _ error) {
 	}
 	if _, err = subject.Parse(title.Subject); err != nil {
 		return title, err
+	}
+	if after := title.After; after != nil && (after.Position == 0 || after.Position > title.Position || len(after.Hash) != len(title.Hash)) {
+		return title, errors.New("its first line does not say where its expired entries end")
 	}
 	// A struct takes duplicates, other keys and any case, which other readers would read otherwise.
 	if again, err := json.Marshal(title); err != nil || !reflect.DeepEqual(parse(again), parse(line)) {

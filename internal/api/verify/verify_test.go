@@ -38,7 +38,7 @@ func journal(forgedFrom uint64) (links []*tesselv1.JournalEntry) {
 }
 
 func export(t testing.TB, links []*tesselv1.JournalEntry) []string {
-	title, err := json.Marshal(NewTitle(Head{job, 5, links[4].Hash}))
+	title, err := json.Marshal(NewTitle(Head{Subject: job, Position: 5, Hash: links[4].Hash}))
 	require.NoError(t, err)
 	lines := []string{string(title)}
 	for _, link := range links {
@@ -62,7 +62,7 @@ func TestAFileIsWholeHoweverItWasSaved(t *testing.T) {
 	} {
 		head, err := File(strings.NewReader(file))
 		require.NoError(t, err, name)
-		require.Equal(t, Head{job, 5, links[4].Hash}, head, name)
+		require.Equal(t, Head{Subject: job, Position: 5, Hash: links[4].Hash}, head, name)
 	}
 }
 
@@ -119,7 +119,7 @@ func TestAnExportByAnEarlierReleaseIsWhole(t *testing.T) {
 		Commitments: []*tesselv1.CommitmentChange{{Id: "c", Change: &tesselv1.CommitmentChange_Settle{Settle: &tesselv1.Settlement{Basis: tesselv1.Basis_KEY_CLOSED}}}}})
 	hash := chain.Next(chain.Origin(job), raw)
 	check := func(format int, data, basis, more string) error {
-		title, err := json.Marshal(Title{format, Head{job, 1, hash[:]}})
+		title, err := json.Marshal(Title{format, Head{job, 1, hash[:], nil}})
 		require.NoError(t, err)
 		_, err = File(strings.NewReader(fmt.Sprintf(`%s
 			{"entry":{"position":"1","events":[{"type":"paid","data":%s}],"commitments":[{"id":"c","settle":{"basis":%s}}]%s},"hash":%q,"raw":%q}`,
@@ -138,7 +138,7 @@ func TestAnExportByVersion4MayLackOnlyTheFieldsOfVersion5(t *testing.T) {
 	raw := pb.Encode(&tesselv1.Entry{Position: 1, Commitments: []*tesselv1.CommitmentChange{{Id: "c", Change: open}}})
 	hash := chain.Next(chain.Origin(job), raw)
 	check := func(format int, promise string) error {
-		title, err := json.Marshal(Title{format, Head{job, 1, hash[:]}})
+		title, err := json.Marshal(Title{format, Head{job, 1, hash[:], nil}})
 		require.NoError(t, err)
 		_, err = File(strings.NewReader(fmt.Sprintf(`%s
 			{"entry":{"position":"1","commitments":[{"id":"c","open":%s}]},"hash":%q,"raw":%q}`,

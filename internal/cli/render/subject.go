@@ -60,6 +60,7 @@ func describe(d *tesselv1.Description, title string) string {
 	s.add("tractor", tractor(d)...)
 	s.add("actions", actionWait(d.ActionWait))
 	s.add("head", fmt.Sprintf("position %d, hash %x", d.Position, d.Hash))
+	s.add("expired", counted(d.HistoryBegins.GetAfter(), "the first %d entries"))
 	s.add("provisional", counted(d.ProvisionalCount, "the last %d entries"))
 	s.add("rejected", counted(d.RejectedCount, "%d steps, which tessel subject rejected lists"))
 	s.add("did", list(d.Recent, 0, func(e *tesselv1.JournalEntry) string { return Entry(e.Entry) })...)

@@ -36,14 +36,22 @@ func (v *View) findMixedKinds() map[string]bool {
 	first, mixed := map[string]*tesselv1.KindCode{}, map[string]bool{}
 	for _, member := range v.Heard {
 		for _, code := range member.GetCode().GetKinds() {
-			if other := first[code.Name]; other == nil {
-				first[code.Name] = code
-			} else if other.ReadsAll != code.ReadsAll || !slices.EqualFunc(other.Reads, code.Reads, sameForm) || !slices.Equal(other.Commands, code.Commands) {
+			other := first[code.Name]
+			if other != nil && !readAlike(other, code) {
 				mixed[code.Name] = true
+			}
+			if len(other.GetStateVersions()) == 0 {
+				first[code.Name] = code
 			}
 		}
 	}
 	return mixed
+}
+
+// readAlike passes over the versions of the state if either is older code, which does not give them.
+func readAlike(a, b *tesselv1.KindCode) bool {
+	return a.ReadsAll == b.ReadsAll && slices.EqualFunc(a.Reads, b.Reads, sameForm) && slices.Equal(a.Commands, b.Commands) &&
+		(len(a.StateVersions) == 0 || len(b.StateVersions) == 0 || slices.Equal(a.StateVersions, b.StateVersions))
 }
 
 func sameForm(a, b *tesselv1.Form) bool {

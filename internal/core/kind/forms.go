@@ -47,6 +47,13 @@ func (f *Forms) Add(action bool, name string, version uint32) bool {
 	return true
 }
 
+// WithBeginning returns the forms with the version of a subject's beginning, in place of any other.
+func (f Forms) WithBeginning(version uint32) Forms {
+	f = slices.DeleteFunc(slices.Clone(f), (*tesselv1.Form).IsBeginning)
+	f.Add(false, "", version)
+	return f
+}
+
 // AddEvents reports whether any of the events is news.
 func (f *Forms) AddEvents(events []*tesselv1.Event) (news bool) {
 	for _, event := range events {
@@ -63,6 +70,10 @@ func CannotRead(code *tesselv1.KindCode, needs Forms) string {
 	}
 	for _, need := range needs {
 		switch reads := Forms(code.Reads).Version(need.Action, need.Name); {
+		case need.IsBeginning():
+			if len(code.StateVersions) > 0 && !slices.Contains(code.StateVersions, need.Version) {
+				return fmt.Sprintf("its code has no upgrade from version %d of the state, and the entries that led to that have expired", need.Version)
+			}
 		case reads == 0:
 			return fmt.Sprintf("its code has no %s", need.Title())
 		case reads < need.Version:

@@ -21,3 +21,8 @@ func CheckSnapshot(k Kind, snapshot *tesselv1.Snapshot) error {
 
 // IsStart reports whether a snapshot, which may be nil, has no entries before it. Such a one must never be passed over.
 func IsStart(snapshot *tesselv1.Snapshot) bool { return snapshot == nil || snapshot.Beginning }
+
+// Beginner is a Kind that reads a beginning otherwise than a snapshot, for which it could replay the journal.
+type Beginner interface {
+	Begin(version uint32, data []byte) (State, error)
+}

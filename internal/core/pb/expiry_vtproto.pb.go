@@ -158,6 +158,9 @@ func (m *BeginningRow) CloneVT() *BeginningRow {
 	}
 	r := new(BeginningRow)
 	r.Opened = m.Opened
+	r.SavedByUnixMs = m.SavedByUnixMs
+	r.Tractor = m.Tractor
+	r.Signpost = m.Signpost
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -579,6 +582,23 @@ func (m *BeginningRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Signpost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Signpost))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.Tractor) > 0 {
+		i -= len(m.Tractor)
+		copy(dAtA[i:], m.Tractor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tractor)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.SavedByUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedByUnixMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Opened != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Opened))
 		i--
@@ -911,6 +931,16 @@ func (m *BeginningRow) SizeVT() (n int) {
 	}
 	if m.Opened != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Opened))
+	}
+	if m.SavedByUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedByUnixMs))
+	}
+	l = len(m.Tractor)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Signpost != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Signpost))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1822,6 +1852,76 @@ func (m *BeginningRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Opened |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedByUnixMs", wireType)
+			}
+			m.SavedByUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedByUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tractor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tractor = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signpost", wireType)
+			}
+			m.Signpost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Signpost |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3320,6 +3420,80 @@ func (m *BeginningRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Opened |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedByUnixMs", wireType)
+			}
+			m.SavedByUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedByUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tractor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Tractor = stringValue
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signpost", wireType)
+			}
+			m.Signpost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Signpost |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -643,8 +643,6 @@ type Answer struct {
 	Validity *Validity `protobuf:"bytes,13,opt,name=validity,proto3" json:"validity,omitempty"`
 	// With a commitment in doubt: the shard has subjects from before format 4, so its handed_back may be unset wrongly.
 	HandBacksUnnoted bool `protobuf:"varint,14,opt,name=hand_backs_unnoted,json=handBacksUnnoted,proto3" json:"hand_backs_unnoted,omitempty"`
-	// With a listing of commitments: it has passed some whose entries have expired.
-	PassedExpired bool `protobuf:"varint,175,opt,name=passed_expired,json=passedExpired,proto3" json:"passed_expired,omitempty"`
 	// With a commitment: as in its row.
 	Reassured bool `protobuf:"varint,671,opt,name=reassured,proto3" json:"reassured,omitempty"`
 	// With a commitment that may take a report or a ruling: the format by which its shard would judge that. Servers before version 6 leave it out.
@@ -951,13 +949,6 @@ func (x *Answer) GetValidity() *Validity {
 func (x *Answer) GetHandBacksUnnoted() bool {
 	if x != nil {
 		return x.HandBacksUnnoted
-	}
-	return false
-}
-
-func (x *Answer) GetPassedExpired() bool {
-	if x != nil {
-		return x.PassedExpired
 	}
 	return false
 }
@@ -3243,7 +3234,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\fwithout_data\x18\x9e\x05 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\vwithoutData\x12)\n" +
 	"\rasks_if_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\vasksIfStale\x123\n" +
 	"\x10asks_about_dates\x18\xb3\x03 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\x0easksAboutDatesB\a\n" +
-	"\x05query\"\xda\x0e\n" +
+	"\x05query\"\xac\x0e\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -3276,8 +3267,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vsettlements\x18\x84\x02 \x01(\v2\x1b.tessel.cluster.SettlementsH\x00R\vsettlements\x126\n" +
 	"\x05state\x18\xe8\x02 \x01(\v2\x17.tessel.v1.SubjectStateB\x04\xf8\xf3(\x05H\x00R\x05state\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12,\n" +
-	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnoted\x12,\n" +
-	"\x0epassed_expired\x18\xaf\x01 \x01(\bB\x04\xf8\xf3(\aR\rpassedExpired\x12'\n" +
+	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnoted\x12'\n" +
 	"\treassured\x18\x9f\x05 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\treassured\x12&\n" +
 	"\tjudged_by\x18\x9e\x05 \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\bjudgedBy\x12,\n" +
 	"\fmay_be_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06H\x01R\n" +

@@ -373,7 +373,6 @@ func (m *Answer) CloneVT() *Answer {
 	r := new(Answer)
 	r.Validity = m.Validity.CloneVT()
 	r.HandBacksUnnoted = m.HandBacksUnnoted
-	r.PassedExpired = m.PassedExpired
 	r.Reassured = m.Reassured
 	r.JudgedBy = m.JudgedBy
 	r.ForcingsBeforeOpening = m.ForcingsBeforeOpening
@@ -2459,18 +2458,6 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1b
 		i--
 		dAtA[i] = 0x88
-	}
-	if m.PassedExpired {
-		i--
-		if m.PassedExpired {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xf8
 	}
 	if m.HandBacksUnnoted {
 		i--
@@ -5935,9 +5922,6 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.HandBacksUnnoted {
 		n += 2
-	}
-	if m.PassedExpired {
-		n += 3
 	}
 	if m.MayBeStale != nil {
 		n += 3
@@ -9790,26 +9774,6 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				m.Answer = &Answer_Seen{Seen: v}
 			}
 			iNdEx = postIndex
-		case 175:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PassedExpired", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PassedExpired = bool(v != 0)
 		case 200:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
@@ -17682,26 +17646,6 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Answer = &Answer_Seen{Seen: v}
 			}
 			iNdEx = postIndex
-		case 175:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PassedExpired", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PassedExpired = bool(v != 0)
 		case 200:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)

@@ -55,6 +55,7 @@ func (a *App) defineKind(d kindDefinition) (kind.Hosted, error) {
 	if d.Version == 0 || !json.Valid([]byte(d.Initial)) {
 		mistakes = append(mistakes, errors.New("its state needs a version from 1, and an initial value"))
 	}
+	code.StateVersions = append(slices.Clone(d.Upgrades), d.Version)
 	for _, command := range d.Commands {
 		mistakes = append(mistakes, subject.CheckName("a command's name", command))
 	}

@@ -12,9 +12,11 @@ type description struct {
 }
 
 type kindDefinition struct {
-	Name     string   `json:"name"`
-	Initial  string   `json:"initial"`
-	Version  uint32   `json:"version"`
+	Name    string `json:"name"`
+	Initial string `json:"initial"`
+	Version uint32 `json:"version"`
+	// Upgrades has the other versions of its state that it reads.
+	Upgrades []uint32 `json:"upgrades"`
 	Commands []string `json:"commands"`
 	// Internal has those of them that callers may not send.
 	Internal          []string           `json:"internal"`
@@ -55,11 +57,12 @@ type actionDefinition struct {
 type operation string
 
 const (
-	opDecide operation = "decide"
-	opApply  operation = "apply"
-	opDo     operation = "do"
-	opCheck  operation = "check"
-	opPing   operation = "ping"
+	opDecide  operation = "decide"
+	opApply   operation = "apply"
+	opUpgrade operation = "upgrade"
+	opDo      operation = "do"
+	opCheck   operation = "check"
+	opPing    operation = "ping"
 	// These two are about an earlier call, and have no answer.
 	opLease operation = "lease"
 	opAbort operation = "abort"
@@ -74,6 +77,8 @@ type request struct {
 	Events     []event   `json:"events,omitempty"`
 	Input      *input    `json:"input,omitempty"`
 	Commitment *owed     `json:"commitment,omitempty"`
+	// Version is that of a state which is to be upgraded.
+	Version uint32 `json:"version,omitempty"`
 	// TurnMS is how soon the child should leave the rest of the events, if that is sooner than usual.
 	TurnMS int64 `json:"turnMs,omitempty"`
 	// Denied is why there is no lease.

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -19,6 +20,8 @@ var trailerMark = []byte{0}
 type outline struct {
 	Build   string `json:"build"`
 	Initial string `json:"initial,omitempty"`
+	// Fields is of the initial state's, without their values.
+	Fields string `json:"fields,omitempty"`
 	// Events is keyed by name.
 	Events map[string]string `json:"events,omitempty"`
 	// Kind stands for the last two in a snapshot of version 6.
@@ -33,8 +36,21 @@ func hashOf(value any, bytes int) string {
 	return hex.EncodeToString(hash.Sum(nil)[:bytes])
 }
 
+// fieldsOf lists the path to each field of a state.
+func fieldsOf(text string) (paths []string) {
+	var fields map[string]json.RawMessage
+	_ = json.Unmarshal([]byte(text), &fields) // Only an object has any.
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		paths = append(paths, name)
+		for _, inner := range fieldsOf(string(fields[name])) {
+			paths = append(paths, name+"\x00"+inner)
+		}
+	}
+	return paths
+}
+
 func outlineOf(build string, d kindDefinition) outline {
-	o := outline{Build: build, Initial: hashOf(d.Initial, 8), Events: map[string]string{}, Kind: hashOf([]any{d.Initial, d.Events}, 8)}
+	o := outline{Build: build, Initial: hashOf(d.Initial, 8), Fields: hashOf(fieldsOf(d.Initial), 4), Events: map[string]string{}, Kind: hashOf([]any{d.Initial, d.Events}, 8)}
 	for _, e := range d.Events {
 		for _, name := range e.names() {
 			o.Events[name] = hashOf([]any{e.Version, e.Upgrades, e.Code}, 4)
@@ -79,6 +95,19 @@ func (k *childKind) Restore(version uint32, data []byte) (kind.State, error) {
 		return nil, errors.New("the snapshot was made by other code: a module that was loaded late has changed")
 	}
 	return &state{kind: k, text: string(text)}, nil
+}
+
+// Begin takes a state whatever code made it, since its entries are gone. As for a Go kind, one of another shape needs another version.
+func (k *childKind) Begin(version uint32, data []byte) (kind.State, error) {
+	text, made := readSnapshot(data)
+	s := &state{kind: k, text: string(text)}
+	if version != k.definition.Version {
+		return s, s.replace(&request{Op: opUpgrade, Version: version})
+	}
+	if made.Fields != k.outline.Fields {
+		return nil, errors.New("the initial state has other fields now; raise the kind's version, and give it an upgrade")
+	}
+	return s, nil
 }
 
 // otherApply reports whether an event that a snapshot's maker knew has changed since. A new event changes no earlier state.

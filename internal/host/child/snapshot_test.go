@@ -106,3 +106,17 @@ func TestAnAppsHashCoversAllThatItMayLoad(t *testing.T) {
 		assert.Equal(t, first, hash(path), path)
 	}
 }
+
+func TestABeginningIsReadByAnyCodeWhoseStateHasItsShape(t *testing.T) {
+	_, data, err := release(t, "a", unchanged).Kind.New().Snapshot()
+	require.NoError(t, err)
+	begin := func(change func(*kindDefinition)) error {
+		_, err := release(t, "b", change).Kind.(kind.Beginner).Begin(1, data)
+		return err
+	}
+	require.NoError(t, begin(func(d *kindDefinition) { d.Events[0].Code, d.Initial = "b", strings.Replace(d.Initial, "NL", "BE", 1) }))
+	require.ErrorContains(t, begin(func(d *kindDefinition) { d.Initial = strings.Replace(d.Initial, `"seal"`, `"held":false,"seal"`, 1) }), "raise the kind's version")
+	needs := kind.Forms{}.WithBeginning(1)
+	require.NotEmpty(t, kind.CannotRead(release(t, "b", func(d *kindDefinition) { d.Version = 2 }).Code, needs))
+	require.Empty(t, kind.CannotRead(release(t, "b", func(d *kindDefinition) { d.Version, d.Upgrades = 2, []uint32{1} }).Code, needs))
+}

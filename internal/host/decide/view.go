@@ -80,6 +80,10 @@ func (v *View) Restore(k kind.Kind, snapshot *tesselv1.Snapshot) (err error) {
 	if err := kind.CheckSnapshot(k, snapshot); err != nil {
 		return err
 	}
+	if beginner, is := k.(kind.Beginner); is && snapshot.Beginning {
+		v.state, err = beginner.Begin(snapshot.Version, snapshot.Data)
+		return err
+	}
 	v.state, err = k.Restore(snapshot.Version, snapshot.Data)
 	return err
 }

@@ -80,6 +80,8 @@ func (l *Load) restore(calls *decide.Calls) error {
 		return l.replay(calls, snapshot.GetPosition())
 	case snapshot == nil:
 		return l.stop("the state of %s cannot be made: %v", l.Subject, err)
+	case snapshot.Beginning && refusal.Is(err, refusal.Unavailable): // Its upgrade is in a child that is away.
+		return err
 	case snapshot.Beginning:
 		return l.stop("the entries of %s through %d have expired, and this build cannot read their state: %v", l.Subject, snapshot.Position, err)
 	}

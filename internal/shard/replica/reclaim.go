@@ -99,7 +99,7 @@ func (c *courier) sweepPage(ctx context.Context, id uint32, page *tesselv1.ListC
 			})
 		}
 	}
-	return answer.GetCommitments().GetNextPageToken(), answer.PassedExpired, work.Wait()
+	return answer.GetCommitments().GetNextPageToken(), answer.GetCommitments().GetSomeExpired(), work.Wait()
 }
 
 // reclaimKey does for one key what the sweep does for all.
@@ -141,7 +141,7 @@ func (c *courier) usersOf(ctx context.Context, key string, passOverLost bool) (u
 			for token := ""; ; {
 				list := &tesselv1.ListCommitmentsRequest{Key: subject.IdempotencyKey(c.Site, "", key), PageToken: token}
 				answer, err := c.askShard(ctx, id, &pb.Query{Query: &pb.Query_Commitments{Commitments: list}})
-				if passOverLost && shard.MetLostHistory(err) || refusal.Is(err, refusal.Expired) || answer.GetPassedExpired() {
+				if passOverLost && shard.MetLostHistory(err) || refusal.Is(err, refusal.Expired) || answer.GetCommitments().GetSomeExpired() {
 					answer, err = c.askShard(ctx, id, &pb.Query{PassesOverLost: true, Query: &pb.Query_Commitments{Commitments: list}})
 				}
 				mu.Lock()

@@ -185,6 +185,19 @@ func (k *Keeper) period(r *replica.Replica) (time.Duration, error) {
 	return max(period, k.Period, k.IDMemory), nil
 }
 
+// lengthen has the log follow settings that are all longer than the confirmed period, so that to shorten them again needs another confirmation.
+func (k *Keeper) lengthen(ctx context.Context, r *replica.Replica) error {
+	m, view, least := k.Map(), k.Roster.View(), k.Period
+	for _, name := range k.servers(view) {
+		least = min(least, time.Duration(view.Heard[name].GetHistoryExpiry().GetPeriodMs())*time.Millisecond)
+	}
+	row := r.State().Expiry()
+	if confirmed := shard.PeriodIn(m.GetEra()+shard.FirstEra, row); confirmed == 0 || confirmed >= uint64(least.Milliseconds()) {
+		return nil
+	}
+	return r.Command(ctx, Confirmation(m, least, time.UnixMilli(row.Keep.GivenUnixMs+1))) // An operator's later word prevails.
+}
+
 // Confirmation is the command by which each shard of a site takes an operator's word for a period.
 func Confirmation(m *pb.SiteMap, period time.Duration, now time.Time) *pb.Command {
 	keep := &pb.KeepHistory{PeriodMs: uint64(period.Milliseconds()), GivenUnixMs: now.UnixMilli(), Era: m.GetEra() + shard.FirstEra}

@@ -1,17 +1,25 @@
 package expiry_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apijson"
+	"github.com/tessel-freight/tessel/internal/api/verify"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 )
 
@@ -146,6 +154,10 @@ func TestOpenWorkAndUsedKeysOutlastTheirEntries(t *testing.T) {
 		awaitState(subject, again.Commitments[0], tesselv1.CommitmentState_CANCELLED)
 		require.Zero(t, s.started("again"))
 		require.Equal(t, []string{"again"}, s.jobs(&tesselv1.ListCommitmentsRequest{Key: "box7"}))
+		s.send(named("patient"), order{Job: "elsewhere", Key: "box8"})
+		page, err := s.client.API().ListCommitments(t.Context(), &tesselv1.ListCommitmentsRequest{Key: "box8"})
+		require.NoError(t, err)
+		require.True(t, page.SomeExpired && len(page.Commitments) == 1)
 		for _, size := range []uint32{0, 1, 4} {
 			require.Equal(t, append(want, "again"), s.jobs(&tesselv1.ListCommitmentsRequest{Subject: subject, Limit: size}))
 		}
@@ -271,9 +283,9 @@ func TestABuildThatCannotReadABeginningNeverStartsItsSubjectEmpty(t *testing.T) 
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 		defer cancel()
 		_, _, err := s.obey.Send(ctx, s.client, named(0), order{Add: 1})
-		require.ErrorContains(t, err, "this build cannot read their state")
+		require.ErrorContains(t, err, "no upgrade from version 1 of the state")
 		_, err = s.client.API().GetState(t.Context(), &tesselv1.GetStateRequest{Subject: named(0)})
-		require.True(t, refusal.Is(err, refusal.Stopped), "%v", err)
+		require.ErrorContains(t, err, "no upgrade from version 1 of the state")
 		_, _, err = s.Load(t.Context(), s.client, named(0))
 		require.True(t, refusal.Is(err, refusal.Expired), "%v", err)
 
@@ -283,5 +295,112 @@ func TestABuildThatCannotReadABeginningNeverStartsItsSubjectEmpty(t *testing.T) 
 		s.requireStates()
 		s.awaitExpiry()
 		s.requireStates()
+	})
+}
+
+func TestABuildWhoseStateHasAnotherShapeStopsAtABeginning(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		s.found().confirm(period)
+		s.fill(1)
+		s.awaitExpiry()
+		type wider struct {
+			Count int
+			Mix   uint32
+			Held  bool
+		}
+		next := tessel.Define[wider]("tally")
+		tessel.Event(next, "added", func(*wider, int) {})
+		tessel.Command(next, "obey", func(*tessel.Decision, wider, order) error { return nil })
+		bound, err := next.Bind()
+		require.NoError(t, err)
+		s.Adjust = func(cfg *node.Config) { cfg.Kinds = []kind.Hosted{bound.Hosted()} }
+		s.restart()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, _, err = s.obey.Send(ctx, s.client, named(0), order{Add: 1})
+		require.ErrorContains(t, err, "this build cannot read their state")
+		_, err = s.client.API().GetState(t.Context(), &tesselv1.GetStateRequest{Subject: named(0)})
+		require.True(t, refusal.Is(err, refusal.Stopped), "%v", err)
+	})
+}
+
+func TestInADeployOnlyTheBuildsThatCanReadABeginningAreGivenItsSubject(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		s.found().confirm(period)
+		s.fill(3)
+		s.awaitExpiry()
+		sound := s.tallies
+		s.tallies = defineTallies((*tally).add, tessel.Version(2))
+		for _, name := range []string{"yard1", "yard2"} {
+			s.Kill(name)
+			s.Start(name)
+			time.Sleep(3 * time.Second)
+		}
+		s.tallies = sound
+		s.fill(1)
+		for subject := range s.want {
+			require.Equal(t, "yard3", s.head(subject).Holder.GetName())
+		}
+		s.awaitExpiry()
+		s.requireStates()
+	})
+}
+
+func TestAPeriodThatWasLengthenedIsNotShortenedUnasked(t *testing.T) {
+	onSite(t, func(_ *testing.T, s *site) {
+		s.settings = map[string]time.Duration{"yard1": 4 * period, "yard2": 4 * period, "yard3": 4 * period}
+		s.found().confirm(period)
+		s.fill(20)
+		time.Sleep(period / 2)
+		clear(s.settings)
+		s.restart()
+		time.Sleep(settled)
+		s.requireNoneExpired()
+		s.confirm(period)
+		s.awaitExpiry()
+	})
+}
+
+func TestAnIdleSubjectCanRetireOnceItsEntriesHaveExpired(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		s.found().confirm(period)
+		before := time.Now()
+		s.fill(1)
+		s.awaitExpiry()
+		retire := func(idleSince time.Time) error {
+			_, err := s.client.Admin().RetireSubject(t.Context(), &tesselv1.RetireSubjectRequest{Subject: named(0), By: "kim", Reason: "idle", IdleSince: timestamppb.New(idleSince)})
+			return err
+		}
+		require.ErrorContains(t, retire(before), "may not be idle")
+		require.NoError(t, retire(time.Now().Add(-period)))
+	})
+}
+
+func TestAnExportOfWhatIsLeftVerifiesFromItsBeginning(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		s.found().confirm(period)
+		s.fill(2)
+		s.awaitExpiry()
+		s.fill(2)
+		d := s.head(named(0))
+		head := verify.Head{Subject: d.Subject, Position: d.Position, Hash: d.Hash, After: verify.StartOf(d.HistoryBegins)}
+		read := head.Read().CloneVT()
+		export := func() io.Reader {
+			file, err := json.Marshal(verify.NewTitle(head))
+			require.NoError(t, err)
+			for entry, err := range s.reader().Journal(t.Context(), read) {
+				require.NoError(t, err)
+				line, err := apijson.Marshal(entry)
+				require.NoError(t, err)
+				file = slices.Concat(file, []byte("\n"), line)
+			}
+			return bytes.NewReader(file)
+		}
+		found, err := verify.File(export())
+		require.NoError(t, err)
+		require.Equal(t, head, found)
+		head.After.Hash[0]++
+		_, err = verify.File(export())
+		require.ErrorContains(t, err, "breaks at position 3")
 	})
 }

@@ -38,6 +38,9 @@ const (
 
 // expireSpan takes a shard through its next span, and reports whether it did. It can be cut short and repeated, by any leader.
 func (k *Keeper) expireSpan(ctx context.Context, r *replica.Replica) (bool, error) {
+	if err := k.lengthen(ctx, r); err != nil {
+		return false, err
+	}
 	span, err := k.dueSpan(r)
 	if span == nil {
 		return false, err

@@ -29,6 +29,8 @@ export class Journal {
   /** The positions of the newest saved entry, and of the newest of all. */
   #head = 0;
   #end = 0;
+  /** The position of the last entry that has expired. */
+  #expired = 0;
   #saved = [];
   #provisional = [];
   #rows = new WeakMap();
@@ -61,7 +63,8 @@ export class Journal {
   }
 
   /** Takes the news of where the journal ends, and of whether its tractor is offline, and begins to follow the first time. */
-  async reaches(end, provisionalCount, offline) {
+  async reaches(end, provisionalCount, offline, expired) {
+    this.#expired = expired;
     this.#offline = offline;
     if (this.#live) this.#showLive();
     this.#head = Math.max(this.#head, end - provisionalCount);
@@ -92,8 +95,8 @@ export class Journal {
     const stream = new AbortController();
     this.#stream = stream;
     const last = this.#saved.at(-1);
-    const goesOn = !fromHead && last && this.#head - positionOf(last) <= shown;
-    const cursor = goesOn ? { after: positionOf(last), after_hash: last.hash } : { after: Math.max(0, this.#head - shown), from_head: fromHead, any_history: true };
+    const goesOn = !fromHead && last && positionOf(last) >= this.#expired && this.#head - positionOf(last) <= shown;
+    const cursor = goesOn ? { after: positionOf(last), after_hash: last.hash } : { after: Math.max(this.#expired, this.#head - shown), from_head: fromHead, any_history: true };
     const query = { ...cursor, provisional: true, provisional_after: this.#end - shown > this.#head && this.#end - shown };
     let first = true;
     try {
@@ -160,7 +163,9 @@ export class Journal {
   /** Shows the page that ends with an entry. */
   #goTo(position) {
     const last = Math.min(position, this.#end);
-    return this.#turnTo(Math.max(0, last - shown), Math.min(last, shown));
+    if (last <= this.#expired && last > 0) return announce(`Entry ${number(last)} has expired.`);
+    const after = Math.max(this.#expired, last - shown);
+    return this.#turnTo(after, last - after);
   }
 
   /** Reads the entries that follow a position, saved or not. Large ones make the API's pages short. */
@@ -258,9 +263,10 @@ export class Journal {
 
   #drawPager() {
     const [before, last] = this.#bounds();
-    const [older, newer] = [before > 0 && this.#older, this.#paused && last < this.#end && this.#newer];
+    const [older, newer] = [before > this.#expired && this.#older, this.#paused && last < this.#end && this.#newer];
     this.#span.textContent = last > before ? `Entries ${number(before + 1)} to ${number(last)} of ${number(Math.max(last, this.#end))}. ` : '';
-    this.#pager.hidden = !older && !newer;
+    if (this.#expired > 0) this.#span.textContent += `The first ${number(this.#expired)} have expired. `;
+    this.#pager.hidden = !older && !newer && this.#expired === 0;
     fill(this.#pager, this.#span, older, this.#gap, newer);
   }
 }

@@ -128,7 +128,7 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
       rejected.setHidden(!rejectedCount);
       paged(rejected, token => list(about('rejected', id), 'steps', {}, 20, token), rejectedTable);
     }
-    if (d.subject) journal.reaches(Number(d.position ?? 0), Number(d.provisional_count ?? 0), d.offline);
+    if (d.subject) journal.reaches(Number(d.position ?? 0), Number(d.provisional_count ?? 0), d.offline, Number(d.history_begins?.after ?? 0));
   }, error => {
     rejectedCount = NaN; // It is loaded again when the server is back.
     wasRetired ||= undefined;
