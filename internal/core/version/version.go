@@ -65,6 +65,8 @@ const (
 	StampsUptime = 7
 	// CopiesBatches is that the log flushes a small batch once, together with a copy.
 	CopiesBatches = 7
+	// PacksProposals is that a leader compresses a large entry of the log.
+	PacksProposals = 7
 	// UsesSpares is that a step which only three of its shard's servers have is noted on a fourth.
 	UsesSpares = 7
 	// SavesVerdicts is that the site map says when a shard's replicas last decided without one of them.

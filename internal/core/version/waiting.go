@@ -26,7 +26,7 @@ var gainsOf7 = []string{
 	"A snapshot names its build, and hosts tell each other of a changed `apply`. Until then each checks every snapshot that it loads, and `subject replay` is refused.",
 
 	// Replicas.
-	"A small batch of the log takes one flush. Until then it takes two.",
+	"A small batch of the log takes one flush, and a large entry is compressed. Until then each takes two, and none is.",
 	"A second replica confirms each grant of a key, and each answer that nothing was found.",
 	"A step that was saved while two servers were away outlasts a power cut and two old disks. Until then five servers come back from a power cut without one.",
 	"A replica that missed the verdict on its dispute takes a copy, though the others have restarted since.",

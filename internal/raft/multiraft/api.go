@@ -78,7 +78,7 @@ type Machine interface {
 	// NextProposal returns the next entry to append, or nil if there is none.
 	// After Group.Notify it is called, while this node leads and is ready to
 	// write, until it returns nil. Ready means that everything from earlier
-	// terms has been applied. The waiter may be nil. The entry may be put at
+	// terms has been applied. The waiter may be nil. The entry must not begin with a zero byte. It may be put at
 	// the start of room, which the machine must not keep.
 	NextProposal(term uint64, room []byte) ([]byte, Waiter)
 	// Apply takes committed, non-empty entries in order; there may be none, if
@@ -133,6 +133,8 @@ type Config struct {
 	LogBudget int64
 	// KeepsFormat6, if set, says that version 6 may still open the log. It must be cheap, and any goroutine may call it.
 	KeepsFormat6 func() bool
+	// MayPack, if set, says that every server can read packed proposals, for good. It must be cheap.
+	MayPack func() bool
 	// Crowded, if set, says that other processes need the cores. Any goroutine may call it.
 	Crowded func() bool
 	// CopyRate is how many bytes a second the server's copies may move, in and out together. Zero means 64 MiB.

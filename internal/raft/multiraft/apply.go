@@ -54,7 +54,7 @@ func (a *applier) enqueue(request *raftpb.Message, waiters []proposal) {
 	a.mu.Unlock()
 	awaited := a.group.leads() || len(waiters) > 0 || request.GetEntries()[0].GetIndex() <= a.wanted
 	for _, e := range request.GetEntries() {
-		a.unannounced += 1 + len(e.GetData())
+		a.unannounced += 1 + weightOf(e)
 		awaited = awaited || e.GetType() != raftpb.EntryNormal
 	}
 	if awaited || a.unannounced >= lazyApplyBytes {
@@ -142,7 +142,7 @@ func (a *applier) apply(batch *applyBatch) error {
 	if batch.through.Index <= a.mark.Index {
 		return nil
 	}
-	if err := g.machine.Apply(batch.entries, batch.through); err != nil {
+	if err := a.feed(batch.entries, batch.through); err != nil {
 		if g.ctx.Err() == nil {
 			g.engine.fail(fmt.Errorf("apply to group %d: %w", g.log.id, err))
 		}
@@ -151,6 +151,13 @@ func (a *applier) apply(batch *applyBatch) error {
 	a.mark = batch.through
 	g.published.applied.Store(a.mark.Index)
 	return nil
+}
+
+func (a *applier) feed(entries []Entry, through Mark) error {
+	if err := unpackAll(entries); err != nil {
+		return err
+	}
+	return a.group.machine.Apply(entries, through)
 }
 
 // applyEarly applies committed entries that Raft has not handed out.
@@ -223,7 +230,7 @@ func (a *applier) leap(entries []*raftpb.Entry, commit uint64, to Mark) error {
 		for i := range batch.entries {
 			batch.entries[i].Unproven = batch.entries[i].Index > commit
 		}
-		if err := g.machine.Apply(batch.entries, to); err != nil {
+		if err := a.feed(batch.entries, to); err != nil {
 			return err
 		}
 		a.mark = to

@@ -62,7 +62,11 @@ func (g *Group) Committed(after Mark, through, bytes uint64) (proposals [][]byte
 	reached = after
 	for _, e := range entries {
 		if reached = (Mark{Index: e.GetIndex(), Term: e.GetTerm()}); e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
-			proposals = append(proposals, e.GetData())
+			proposal, err := unpack(e.GetData())
+			if err != nil {
+				return nil, after, err
+			}
+			proposals = append(proposals, proposal)
 		}
 	}
 	return proposals, reached, nil

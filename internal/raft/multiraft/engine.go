@@ -83,8 +83,8 @@ type Engine struct {
 	tailBudget tailBudget
 	// holdsForCopy says that the log may be long because a copy needs it.
 	holdsForCopy bool
-	// proposalRoom is where the loop has machines encode their proposals.
-	proposalRoom []byte
+	// proposalRoom is where the loop has machines encode their proposals, and packRoom where it compresses one.
+	proposalRoom, packRoom []byte
 }
 
 // inbox is the work that other goroutines have left for the loop.

@@ -28,7 +28,7 @@ func later(p, q point) point {
 type slot struct {
 	ref  wal.Ref
 	term uint64
-	// total is the size of this record and the group's earlier ones.
+	// total is the size of this record and the group's earlier ones, unpacked.
 	total uint64
 }
 
@@ -102,7 +102,7 @@ func (l *groupLog) put(e *raftpb.Entry, ref wal.Ref) error {
 		l.cached = l.cached[:max(len(l.cached)-replaced, 0)]
 		l.changes = slices.DeleteFunc(l.changes, func(m members) bool { return m.index >= index })
 	}
-	l.slots = append(l.slots, slot{ref, e.GetTerm(), l.totalAt(index-1) + uint64(ref.Size)})
+	l.slots = append(l.slots, slot{ref, e.GetTerm(), l.totalAt(index-1) + uint64(int(ref.Size)-len(e.GetData())+weightOf(e))})
 	if e.GetType() != raftpb.EntryConfChangeV2 {
 		return nil
 	}

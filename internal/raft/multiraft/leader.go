@@ -42,6 +42,8 @@ type leading struct {
 	remindAt time.Duration
 	catchUp  catchUp
 	race     flushRace
+	// unpacked is how many more large proposals go as they are.
+	unpacked int
 }
 
 type proposal struct {
@@ -94,20 +96,21 @@ func (g *Group) pull() bool {
 	room, proposed := g.engine.proposalRoom, 0
 	for last-g.log.commit < maxUncommittedEntries && size < maxUnappliedBytes {
 		g.notified.Store(false)
-		data, waiter := g.machine.NextProposal(g.leadership.Term, room[min(proposed, len(room)):])
+		free := room[min(proposed, len(room)):]
+		data, waiter := g.machine.NextProposal(g.leadership.Term, free)
 		if data == nil {
 			break
 		}
 		g.notified.Store(true)
-		if len(data) == 0 || len(data) > MaxProposal {
-			g.logger.Error("refusing a proposal that is empty or too large", "bytes", len(data), "limit", MaxProposal)
+		if len(data) == 0 || len(data) > MaxProposal || isPacked(data) {
+			g.logger.Error("refusing a proposal that is empty, too large or begins with a zero", "bytes", len(data), "limit", MaxProposal)
 			if waiter != nil {
 				waiter.Abandon()
 			}
 			continue
 		}
 		last, size, proposed = last+1, size+uint64(len(data)), proposed+len(data)
-		entries = append(entries, &raftpb.Entry{Data: data})
+		entries = append(entries, &raftpb.Entry{Data: g.pack(data, free)})
 		if waiter != nil {
 			g.leading.waiters = append(g.leading.waiters, proposal{last, waiter})
 		}

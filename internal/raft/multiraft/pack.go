@@ -1,0 +1,71 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/minio/minlz"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A large proposal repeats the same names many times, and at the peak a disk's bytes are as scarce as cores. So the leader
+// compresses it once, for three logs and two links. A MinLZ block begins with a zero byte, which no proposal may.
+// See journal/packed-proposals.md.
+
+const (
+	// leastPacked keeps that work off a calm server's path.
+	leastPacked = 2 << 10
+	// A proposal that does not shrink by one part in worthPacking goes as it is, and so do the next packRest.
+	worthPacking = 5
+	packRest     = 32
+)
+
+func isPacked(data []byte) bool { return len(data) > 0 && data[0] == 0 }
+
+// pack may put its result at the start of room, over the proposal.
+func (g *Group) pack(proposal, room []byte) []byte {
+	e, l := g.engine, &g.leading
+	if len(proposal) < leastPacked || len(proposal) > mostProposalRoom || e.config.MayPack == nil || !e.config.MayPack() {
+		return proposal
+	}
+	if l.unpacked > 0 {
+		l.unpacked--
+		return proposal
+	}
+	packed, err := minlz.Encode(e.packRoom[:cap(e.packRoom)], proposal, minlz.LevelFastest)
+	if e.packRoom = packed; err != nil || len(packed) > len(proposal)-len(proposal)/worthPacking {
+		l.unpacked = packRest
+		return proposal
+	}
+	return append(room[:0], packed...)
+}
+
+// unpack returns the proposal that an entry holds.
+func unpack(data []byte) ([]byte, error) {
+	if !isPacked(data) {
+		return data, nil
+	}
+	proposal, err := minlz.Decode(nil, data)
+	if err != nil || len(proposal) == 0 {
+		return nil, fmt.Errorf("unpack a proposal: %w", errors.Join(errMalformed, err))
+	}
+	return proposal, nil
+}
+
+// unpackAll replaces the entries' data with their proposals.
+func unpackAll(entries []Entry) (err error) {
+	for i := 0; i < len(entries) && err == nil; i++ {
+		entries[i].Data, err = unpack(entries[i].Data)
+	}
+	return err
+}
+
+// weightOf is an entry's size once it is unpacked. Limits go by that, since it is what costs memory, time and room.
+func weightOf(e *raftpb.Entry) int {
+	if data := e.GetData(); e.GetType() == raftpb.EntryNormal && isPacked(data) {
+		if size, err := minlz.DecodedLen(data); err == nil {
+			return size
+		}
+	}
+	return len(e.GetData())
+}
