@@ -39,8 +39,8 @@ type options struct {
 	usesSpares bool
 	// oldMaps lists the servers that have yet to hear of the site's spares.
 	oldMaps []NodeID
-	// crowded is Config.Crowded.
-	crowded bool
+	// crowded is Config.Crowded, and packs is Config.MayPack.
+	crowded, packs bool
 	// founding, if set, runs before the servers that it leaves stopped are started.
 	founding func(*cluster)
 	seed     uint64
@@ -200,6 +200,7 @@ func (cl *cluster) open(id NodeID) *node {
 		ID: id, FS: n.hookedFS(), Dir: "/data/raft", Transport: n, LogBudget: cl.budget, CopyRate: cl.copyRate, Unused: n.unused,
 		Servers: func() []NodeID { return cl.site },
 		Crowded: func() bool { return cl.crowded },
+		MayPack: func() bool { return cl.packs },
 		Spares:  func() Spares { return cl.spares(id) },
 		Log:     slog.New(slog.NewTextHandler(cl.t.Output(), nil)).With("node", id),
 		Fatal:   func(err error) { n.fatal <- err },
