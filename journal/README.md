@@ -15,6 +15,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [One flush](one-flush.md): a copy of each small batch, in place of a second flush.
 - [The tail at the peak](the-tail-at-the-peak.md): why the busiest subjects waited in their client.
 - [A gentle return](a-gentle-return.md): catching up on one core while other processes need the rest.
+- [Packed proposals](packed-proposals.md): the bytes that a commitment writes, and why the log is not the tape.
 - [One round](one-round.md): saving a step in one round, with witnesses.
 - [Twins](twins.md): two live copies of one server.
 - [Sick disks](sick-disks.md): stalled, full and damaged disks.

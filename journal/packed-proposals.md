@@ -1,0 +1,36 @@
+# Packed proposals
+
+## Problem
+
+Held for 30 s, the peak is bound by the disk as well as the cores. Three servers on one virtual disk wrote 1.1 GB/s at 340,000 steps a second, and flushes took 20 to 30 ms. A commitment wrote 5.2 KB, so that disk would end at about 210,000 a second.
+
+Counted by file, for one commitment on one replica, in bytes:
+
+| The log | The tape | Segments | Slips and tables |
+| --- | --- | --- | --- |
+| 700 | 590 | About 330 | 75 |
+
+Zeroing the log's first 512 MiB comes on top, once. The benchmark's event is 200 random bytes, so most of the rest is names, ids and hashes.
+
+## Options
+
+| | Would save | Against it |
+| --- | --- | --- |
+| The log serves as the tape | 35% | A segment is cut at 8 to 32 MiB for each shard, so the log would keep up to 768 MiB more, and longer whenever sealing gives way. A subject's tail would take a read for each entry, with no hash beside it, and that read is on a failover's path. |
+| Tapes stay unflushed until they are sealed | 35% | A checkpoint is then not durable, and a start would have to replay from the last seal. |
+| Seal straight from memory | 35% | Checkpoints fall differently on each replica, and segments must not. Cuts by the leader would make segments of 4 MiB. |
+| Compress the tape | 10% | Most chunks hold one or two entries, so it needs blocks of chunks, and a new index. |
+| Each server compresses its log's batches | 15% | Three times the work, and records are read by their positions. |
+| **The leader compresses each large proposal** | 15%, and 39% on links | |
+
+Only the last was built. MinLZ leaves 61% of a proposal of commitments, and 73% of one of plain steps.
+
+Limits on entries in flight, unapplied or being caught up still count the unpacked size, which a block's header gives. Otherwise a proposal of zeros could take a thousand times its share of memory.
+Proposals under 2 KiB or over 1 MiB go as they are, so a calm server does no more than before, and the loop is never held for long. Backups hold unpacked batches.
+
+| Beside | Test, or why none |
+| --- | --- |
+| A failover, a return, a power cut, witnesses, a continuous backup's reads | `multiraft.TestALargeProposalIsStoredPackedAndReadWhole` |
+| An unfinished upgrade | The same, which packs nothing then; `test/release` |
+| A restore, an abandonment, a move, a tractor's upload | The seeded days |
+| The rest | A machine is given the same bytes as before. |
