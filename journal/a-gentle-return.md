@@ -18,4 +18,6 @@ A profile of one return at a terminal's load had 2.7 s of CPU in its first 2 s. 
 
 A group's applier goes at once if it leads, has no leader, has a reader waiting, suspects a voter, or is so far behind that it would refuse entries. All do from 5 s after the start. Only Linux says who uses the cores.
 
+**Its gain was not measured.** That takes the whole of `scenarios/drain.yaml` on a machine that runs nothing else, with and without `Config.Crowded`.
+
 **Test.** `multiraft.TestAReturningServerReplaysOnOneCoreWhileOthersNeedTheRest`. The seeded days have no crowded machine, and the rule only delays a follower's applier, as their slow disks do.

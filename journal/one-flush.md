@@ -31,7 +31,7 @@ What stays unnoticed is as before: a disk that loses the write to `reach`, and a
 - **They are added in place**, for the same reason, and a bit of the position says so once they are flushed. Without the bit, a file that was cut to its first 48 bytes would look like version 6's.
 - **They wait for the folder's format to be 7.** Version 6 could have read around them, but would not have noticed a damaged end after going back.
 - **A start writes the mended batch back before it blanks the slots.**
-- **A batch of over 124 KiB keeps two flushes.** At that size the copy costs as much time as they do.
+- **A batch of over 124 KiB keeps two flushes.** At that size the copy costs as much time as they do. The second blanks a slot, with the batch's end. That is a direct write, where the start of `reach` is cached: flushing it took 0.7 to 0.9% of the CPU at the peak.
 
 ## Figures
 
@@ -43,6 +43,15 @@ What stays unnoticed is as before: a disk that loses the write to `reach`, and a
 | 16 Ki | 876 | 561 |
 | 64 Ki | 1,269 | 682 |
 | 120 Ki | 791 | 853 |
+
+One caller's median wait on a quiet machine, in turn, in ms. Version 5 has one flush and no copy.
+
+| Version 5 | Version 6 | With a copy |
+| --- | --- | --- |
+| 0.85 | 1.23, 1.22 | 0.98, 0.95 |
+
+**The aim of 0.8 ms is missed,** and one flush with no copy misses it on that machine too. A lone caller never waits for the pacer's gap. The copy's 0.1 ms is probably the one virtual disk, which has no forced writes:
+each of three servers asks it for two writes and two flushes. One `fdatasync` for both files would do on ext4, but no file system promises that.
 
 In `test/cost` a step waits for one flush and a commitment for two, which is half. A small batch's bytes are written twice.
 

@@ -21,9 +21,21 @@ Zeroing the log's first 512 MiB comes on top, once. The benchmark's event is 200
 | Seal straight from memory | 35% | Checkpoints fall differently on each replica, and segments must not. Cuts by the leader would make segments of 4 MiB. |
 | Compress the tape | 10% | Most chunks hold one or two entries, so it needs blocks of chunks, and a new index. |
 | Each server compresses its log's batches | 15% | Three times the work, and records are read by their positions. |
-| **The leader compresses each large proposal** | 15%, and 39% on links | |
+| **The leader compresses each large proposal** | 15%, and 40% on links | |
 
-Only the last was built. MinLZ leaves 61% of a proposal of commitments, and 73% of one of plain steps.
+Only the last was built. MinLZ leaves 57% of a proposal of commitments, and 77% of one of plain steps. Packing and unpacking took 2.7% of a profile of commitments, so this is a trade of cores for bytes.
+
+`tessel bench --local --server-cores 4 --concurrency 16384 --warmup 3s --duration 22s`, in turn. In the runs marked *, the machine's host withheld 0.5 to 1.5 cores.
+
+| | | Thousands a second | p99, ms | CPU, µs | Written to the three logs, GB |
+| --- | --- | --- | --- | --- | --- |
+| Commitments | As they are | 127*, 141 | 494*, 385 | 79*, 72 | 6.8*, 7.5 |
+| | Packed | 127*, 160 | 344*, 276 | 82*, 64 | 3.8*, 4.8 |
+| Steps | As they are | 351 | 179 | 26 | 9.9 |
+| | Packed | 296* | 238* | 29* | 7.3* |
+
+Two runs do not prove the gain in rate, and the runs with packing also had fewer changes of leader. The bytes are sure. Steps did not gain, so a proposal must now shrink by a third, where those runs asked for a fifth.
+After one that does not, the next 32 are not tried.
 
 Limits on entries in flight, unapplied or being caught up still count the unpacked size, which a block's header gives. Otherwise a proposal of zeros could take a thousand times its share of memory.
 Proposals under 2 KiB or over 1 MiB go as they are, so a calm server does no more than before, and the loop is never held for long. Backups hold unpacked batches.

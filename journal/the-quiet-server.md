@@ -91,3 +91,24 @@ Half of the heartbeats go to servers that share no shard with it. Fewer of those
 
 At Site's load, applying and answering tractors have 21%, Raft's loop with its frames 19%, the scheduler 13%, and reading sockets 11%. Nothing else has over 5%.
 Each shard has an entry in nearly every round, for one or two events. One entry for all the shards that share servers would be the next step, and was not built. The floor is about 110 µs by an estimate.
+
+## With one flush
+
+Half the fleet (three sites of four servers, 25,000 events a second, 16 s) ran on 16 cores, two variants side by side on one disk. Each row is one run. The machine's host withheld cores in all but the last pair, so compare only within a pair.
+*Patient* is a lookout that takes five times as many looks before it takes all threads.
+
+| Pair | | µs an event | p50, p99, ms | Cores withheld |
+| --- | --- | --- | --- | --- |
+| 1 | As it is | 306 | 10.7, 81 | 1.5 |
+| | Patient | 252 | 13.2, 81 | 1.6 |
+| 2 | Two flushes | 287 | 18.0, 53 | 2.3 |
+| | One, and a gap of 4 ms | 291 | 12.7, 42 | 2.0 |
+| 3 | Patient, a gap of 4 ms | 274 | 9.0, 28 | 0.8 |
+| | Patient, 6 ms | 268 | 10.8, 35 | 0.8 |
+| 4 | Patient, 2 ms | 304 | 5.5, 14.3 | 0 |
+| | As it is | 298 | 7.0, 16.6 | 0 |
+
+**The aim of 220 µs is missed,** and no gap reaches it. An event costs the servers 1.8 switches of thread, 2.8 reads, 1.7 writes and 1.3 futex calls. Appliers have 22% of the profile, Raft's loop 16%, the scheduler 11%, and the log's two writes 7%.
+
+The futex calls show that servers on a full machine often leave their one thread: one that waits for a core looks as busy as one that computes. The patient lookout is not kept, since a handler that computes would hold up heartbeats for 15 to 40 ms.
+The next thing to try is to count only looks in which the process used CPU, beside a count of false alarms.

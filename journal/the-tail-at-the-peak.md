@@ -34,3 +34,14 @@ So the busiest got about 30, where it needed over 100, and its requests queued i
 The last measures the subject's own queue, as TCP Vegas does. With only slow subjects on a link it earns them nothing, so they keep their shares. The client's clock has ticks of 50 ms, but their rounding averages out.
 
 **Test.** `client.TestABusySubjectThatKeepsUpWaitsNoLongerThanOthers`: 134 ms before, for a save of 30.
+
+## Result, and what is left
+
+One run of 22 s gave 351,000 steps a second and a p99 of 179 ms, where 30 s had given 341,000 and 375. **The aim of 100 ms is missed.** Without the busiest subjects it was 128, and they still had 65% of the slowest 2%.
+
+- With 16,384 callers the mean wait is 47 ms, so the aim allows little more than twice the mean.
+- Leaders moved throughout: 80 to 250 changes were noted by the three servers in each run, about half of them with the balancing of leaders turned off. A busy subject then has to earn its window again.
+- The disk was at its limit of 1.1 GB/s, and 284 flushes took over 15 ms. See [packed proposals](packed-proposals.md).
+- Each server collects about once a second, for 40 to 90 ms of CPU.
+
+The busiest subjects are no part of the p99 of commitments, which was 276 to 344 ms. That is about 16,384 over one server's rate, so I take it for a closed loop's queue gathering at the slowest server. It should fall as the rate rises.

@@ -16,7 +16,7 @@ const (
 	// leastPacked keeps that work off a calm server's path.
 	leastPacked = 2 << 10
 	// A proposal that does not shrink by one part in worthPacking goes as it is, and so do the next packRest.
-	worthPacking = 5
+	worthPacking = 3
 	packRest     = 32
 )
 
