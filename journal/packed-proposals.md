@@ -38,11 +38,15 @@ Two runs do not prove the gain in rate, and the runs with packing also had fewer
 After one that does not, the next 32 are not tried.
 
 Limits on entries in flight, unapplied or being caught up still count the unpacked size, which a block's header gives. Otherwise a proposal of zeros could take a thousand times its share of memory.
-Proposals under 2 KiB or over 1 MiB go as they are, so a calm server does no more than before, and the loop is never held for long. Backups hold unpacked batches.
+So does the log's budget. At first it did not, and a log of entries that pack well would have taken many times as long to catch up from.
+Proposals over 1 MiB go as they are, so the loop is never held for long. Backups hold unpacked batches.
+
+A leader packs only while its log grows by 40 MiB a second, which is about 60,000 commitments. With tapes and segments that is near what a plain cloud volume takes. Below it the CPU would buy nothing.
+The runs above packed at any rate. That version also broke three tests, which fill a log's files with one repeated byte.
 
 | Beside | Test, or why none |
 | --- | --- |
 | A failover, a return, a power cut, witnesses, a continuous backup's reads | `multiraft.TestALargeProposalIsStoredPackedAndReadWhole` |
 | An unfinished upgrade | The same, which packs nothing then; `test/release` |
-| A restore, an abandonment, a move, a tractor's upload | The seeded days |
+| A restore, an abandonment, a move, a tractor's upload | The seeded days passed while leaders packed at any rate. They are now too calm to pack, and no lasting test has these. |
 | The rest | A machine is given the same bytes as before. |

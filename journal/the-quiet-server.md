@@ -111,4 +111,5 @@ Half the fleet (three sites of four servers, 25,000 events a second, 16 s) ran o
 **The aim of 220 µs is missed,** and no gap reaches it. An event costs the servers 1.8 switches of thread, 2.8 reads, 1.7 writes and 1.3 futex calls. Appliers have 22% of the profile, Raft's loop 16%, the scheduler 11%, and the log's two writes 7%.
 
 The futex calls show that servers on a full machine often leave their one thread: one that waits for a core looks as busy as one that computes. The patient lookout is not kept, since a handler that computes would hold up heartbeats for 15 to 40 ms.
-The next thing to try is to count only looks in which the process used CPU, beside a count of false alarms.
+On nine cores that other work filled, a server was on one thread for only 1.3 s of 24. Counting only looks in which the process had used CPU made that 1.6, since eight looks in a row then ended the stay.
+Try next a lookout that sends the heartbeats itself, and so can afford to wait.

@@ -83,8 +83,9 @@ type Engine struct {
 	tailBudget tailBudget
 	// holdsForCopy says that the log may be long because a copy needs it.
 	holdsForCopy bool
-	// proposalRoom is where the loop has machines encode their proposals, and packRoom where it compresses one.
-	proposalRoom, packRoom []byte
+	// proposalRoom is where the loop has machines encode their proposals.
+	proposalRoom []byte
+	packer       packer
 }
 
 // inbox is the work that other goroutines have left for the loop.
@@ -117,6 +118,7 @@ func Open(config Config) (*Engine, error) {
 		groups:      map[GroupID]*Group{},
 		refreshed:   map[GroupID]bool{},
 		boots:       map[NodeID]uint64{},
+		packer:      packer{from: packFrom},
 		flushes:     1,
 		boot:        rand.Uint64(),
 	}

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/minio/minlz"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,27 +14,46 @@ import (
 // See journal/packed-proposals.md.
 
 const (
-	// leastPacked keeps that work off a calm server's path.
+	// Below packFrom bytes of log a second, any disk has room to spare, and the cores are better kept.
+	packFrom = 40 << 20
+	// leastPacked has enough that repeats.
 	leastPacked = 2 << 10
 	// A proposal that does not shrink by one part in worthPacking goes as it is, and so do the next packRest.
 	worthPacking = 3
 	packRest     = 32
 )
 
+// packer is an engine's. It belongs to the loop.
+type packer struct {
+	// from is packFrom, except in tests.
+	from uint64
+	on   bool
+	// written is the log's unpacked length at the last tick.
+	written uint64
+	room    []byte
+}
+
+// reviewPacking runs at each tick.
+func (e *Engine) reviewPacking() {
+	p, written := &e.packer, uint64(e.store.wal.End())+e.store.savings.total
+	busy := p.written > 0 && (written-p.written)*uint64(time.Second/tickInterval) >= p.from
+	p.on, p.written = busy && e.config.MayPack != nil && e.config.MayPack(), written
+}
+
 func isPacked(data []byte) bool { return len(data) > 0 && data[0] == 0 }
 
 // pack may put its result at the start of room, over the proposal.
 func (g *Group) pack(proposal, room []byte) []byte {
-	e, l := g.engine, &g.leading
-	if len(proposal) < leastPacked || len(proposal) > mostProposalRoom || e.config.MayPack == nil || !e.config.MayPack() {
+	p, l := &g.engine.packer, &g.leading
+	if !p.on || len(proposal) < leastPacked || len(proposal) > mostProposalRoom {
 		return proposal
 	}
 	if l.unpacked > 0 {
 		l.unpacked--
 		return proposal
 	}
-	packed, err := minlz.Encode(e.packRoom[:cap(e.packRoom)], proposal, minlz.LevelFastest)
-	if e.packRoom = packed; err != nil || len(packed) > len(proposal)-len(proposal)/worthPacking {
+	packed, err := minlz.Encode(p.room[:cap(p.room)], proposal, minlz.LevelFastest)
+	if p.room = packed; err != nil || len(packed) > len(proposal)-len(proposal)/worthPacking {
 		l.unpacked = packRest
 		return proposal
 	}

@@ -3,9 +3,19 @@ package multiraft
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
+
+// packAtAnyRate lasts until a server restarts.
+func packAtAnyRate(cl *cluster) {
+	for _, n := range cl.running() {
+		n.engine.post(func() { n.engine.packer.from = 0 })
+	}
+	time.Sleep(2 * tickInterval)
+}
 
 // logSizes returns what a group's log has grown by on disk, and by its limits' count.
 func logSizes(cl *cluster, write func()) (stored, counted int) {
@@ -26,6 +36,7 @@ func TestALargeProposalIsStoredPackedAndReadWhole(t *testing.T) {
 	const count, size = 10, 8 * leastPacked
 	for _, packs := range []bool{false, true} {
 		simulate(t, options{packs: packs, witnesses: []NodeID{v, w}}, func(cl *cluster) {
+			packAtAnyRate(cl)
 			before := cl.node(a).machine(0).Applied()
 			cl.crash(c)
 			stored, counted := logSizes(cl, func() { cl.write(0, count, size) })
@@ -51,6 +62,7 @@ func TestALargeProposalIsStoredPackedAndReadWhole(t *testing.T) {
 
 func TestAProposalThatCannotBePackedGoesAsItIsOrIsRefused(t *testing.T) {
 	simulate(t, options{packs: true}, func(cl *cluster) {
+		packAtAnyRate(cl)
 		noise := make([]byte, leastPacked)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 		for data, saved := range map[string]bool{"x" + string(noise): true, "\x00 looks packed": false} {
@@ -67,4 +79,43 @@ func TestAMalformedPackedEntryIsAnError(t *testing.T) {
 		_, err := unpack([]byte(data))
 		require.ErrorIs(t, err, errMalformed, "%q", data)
 	}
+}
+
+func TestALogOfPackedEntriesHoldsNoMoreThanItsBudget(t *testing.T) {
+	const budget, size = 256 << 10, 4 * leastPacked
+	simulate(t, options{packs: true, budget: budget}, func(cl *cluster) {
+		packAtAnyRate(cl)
+		for range 2 {
+			cl.write(0, 2*budget/size, size)
+			cl.crash(c)
+			cl.start(c)
+			cl.converge()
+			time.Sleep(time.Second)
+			for _, n := range cl.running() {
+				g := n.group(0)
+				require.NoError(t, g.call(func() error {
+					assert.InDelta(t, budget/4*3, g.log.bytesAfter(0), 2*size)
+					assert.LessOrEqual(t, len(g.engine.store.savings.marks), budget/size)
+					return nil
+				}))
+			}
+		}
+	})
+}
+
+func TestProposalsArePackedOnlyWhileTheLogGrowsFast(t *testing.T) {
+	const size = 256 << 10
+	simulate(t, options{packs: true}, func(cl *cluster) {
+		packed := func() bool {
+			stored, _ := logSizes(cl, func() { cl.write(0, 1, size) })
+			return stored < size
+		}
+		require.False(t, packed())
+		for began := time.Now(); time.Since(began) < 2*tickInterval; time.Sleep(time.Second / (2 * packFrom / size)) {
+			cl.node(a).propose(0, cl.nextValue(size))
+		}
+		require.True(t, packed())
+		time.Sleep(2 * tickInterval)
+		require.False(t, packed())
+	})
 }

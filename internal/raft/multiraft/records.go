@@ -49,12 +49,14 @@ type store struct {
 	// damaged is a log that was set aside, in this run or an earlier one.
 	damaged string
 	scratch []byte
+	savings savings
 }
 
 // openStore recovers the log. It sets a damaged one aside and starts afresh,
 // which the restart rule makes safe.
 func openStore(config Config, onFlush func(), fatal func(error)) (*store, error) {
 	s := &store{logs: map[GroupID]*groupLog{}, testimonies: map[GroupID]testimony{}}
+	s.savings.grain = uint64(config.LogBudget / marksPerBudget)
 	walConfig := wal.Config{
 		FS: config.FS, Dir: config.FS.PathJoin(config.Dir, logFolder), OnFlush: onFlush, Fatal: fatal,
 		SegmentSize: min(config.LogBudget/segmentsPerBudget, maxSegmentSize), KeepsFormat6: config.KeepsFormat6,
@@ -62,6 +64,7 @@ func openStore(config Config, onFlush func(), fatal func(error)) (*store, error)
 	var err error
 	if s.wal, err = wal.Open(walConfig, s.replay); errors.Is(err, wal.ErrDamaged) || errors.Is(err, env.ErrUnreadable) {
 		if err = setAside(config, walConfig.Dir, err); err == nil {
+			s.savings.marks = nil
 			clear(s.logs)
 			clear(s.testimonies)
 			s.wal, err = wal.Open(walConfig, s.replay)
@@ -130,7 +133,7 @@ func (s *store) replay(ref wal.Ref, record []byte) error {
 			l.reset(previous)
 		}
 		l.commit = max(l.commit, min(commit, e.GetIndex()))
-		return l.put(e, ref)
+		return s.put(l, e, ref)
 	case recordReset:
 		l.reset(point{d.number(), d.number()})
 		l.commit = l.base.index
@@ -212,9 +215,14 @@ func (s *store) writeEntry(l *groupLog, e *raftpb.Entry) wal.Ref {
 		l.termAt(e.GetIndex()-1), l.commit, e.GetTerm(), e.GetIndex(), uint64(e.GetType()))
 }
 
+func (s *store) put(l *groupLog, e *raftpb.Entry, ref wal.Ref) error {
+	s.savings.add(e, ref.At)
+	return l.put(e, ref)
+}
+
 func (s *store) append(l *groupLog, entries []*raftpb.Entry) error {
 	for _, e := range entries {
-		if err := l.put(e, s.writeEntry(l, e)); err != nil {
+		if err := s.put(l, e, s.writeEntry(l, e)); err != nil {
 			return err
 		}
 		l.cached = append(l.cached, e)

@@ -19,10 +19,9 @@ const (
 	fullBudgets = 8
 )
 
-// back returns the position that many bytes before the end of the log.
+// back returns the position that many unpacked bytes before the end of the log.
 func (e *Engine) back(bytes int64) wal.Position {
-	end := e.store.wal.End()
-	return end - min(end, wal.Position(bytes))
+	return e.store.savings.back(e.store.wal.End(), uint64(bytes))
 }
 
 // trim keeps the log near its budget. It keeps as much as it may, because
@@ -64,6 +63,7 @@ func (e *Engine) trim() {
 		}
 	}
 	e.logStart = start
+	e.store.savings.forget(start)
 	e.store.wal.Trim(start)
 }
 
