@@ -39,12 +39,12 @@ Work with no deadline had no row in the console while its crane answered 429. Th
 
 ## Measured
 
-Ten times the subjects made the indexed listings 1.1 to 2.5 times as slow, and one with no index 16 to 24 times. The figures are in [Performance](../docs/reference/performance.md#listings).
+Ten times the subjects made the indexed listings at most 2.5 times as slow, and one with no index 16 to 24 times. The figures are in [Performance](../docs/reference/performance.md#listings).
 
 - **The first run on two million failed**, with a listing that never answered. A page passed up to 10,000 commitments, and read a head for each, while the Go client gives a first try one second.
-  A page now passes fewer subjects, and reads a head only for what it lists. That run did not say which listing it was, but this change alone mended it.
+  A page now passes fewer subjects, and reads a head only for what it lists. That run did not say which listing it was, so the cause is inferred: three runs since have passed.
 - **Deleted rows were the other suspect.** With every due time cleared, a listing of the late takes 2 ms at either size, and 67 ms at worst.
-- **A step that sets a due time costs 2.6 times a plain one on the small site, and 3.7 to 4.1 times on the large.** It has not been profiled. It reads one more row, and writes up to seven.
+- **A step that sets a due time costs 2.6 to 2.8 times a plain one on the small site, and 3.7 to 4.1 times on the large.** It has not been profiled. It reads one more row, and writes up to seven.
 - **With a site out of reach, each page of `--all-sites` takes 5 s**: the server waits 3 s for it, and the Go client cuts its first tries short.
 
 The freight example has labels and due times, and has kept its timers. Each of them acts, and a due time wakes nobody.
