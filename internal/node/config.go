@@ -73,7 +73,7 @@ type Config struct {
 	LocalHistoryBytes int64
 	ContinuousBackup  bool
 	// KeepHistory is the period after which history expires, once that is confirmed. IDMemory is as in expiry.Config.
-	// It keeps the disks and the archive from growing. It is off by default since it destroys data; see journal/expiry.md.
+	// No setting leads here until the feature is whole; journal/expiry.md has what it gains and what remains.
 	KeepHistory, IDMemory time.Duration
 	// DataDir is empty on a worker, which stores nothing and listens nowhere.
 	DataDir               string
