@@ -69,14 +69,19 @@ Its two parts have 345,000 and 2.2 million states, and 14 planted bugs. Three ru
 
 ## What remains
 
-1. The setting `keep_history`, a command that shows what would go and then confirms, the holds and the oldest entry in the status, and the manual.
+The commit "Add the setting that turns expiry on" has `keep_history`, `tessel history show`, `expire` and `keep`, the status's warnings, `docs/expiry.md` and a test on real processes.
+"Hold back the setting that turns expiry on" reverts it. Begin by reverting that, and publish it only after these:
+
+1. The seeded days with expiry on. Their checker reads whole journals, so it must keep what it has read before that goes.
 2. The pairs above that are not yet tried, and the console's journal in a browser.
-3. The seeded days with expiry on. Their checker reads whole journals, so it must keep what it has read before that goes.
-4. An hour on real processes, and figures: what expiry does to the other subjects' p99, and whether it keeps up with a terminal's peak.
+3. An hour of the test on real processes (`-tags long -expiry-run 1h`). It has passed once, for 45 s with a period of 10 s, five kills and SeaweedFS, and ended with no segment on any disk or in the archive.
+   The three disks grew to 248 MiB for 43 MiB of events meanwhile, probably as logs. Nobody has seen that level off.
+4. Figures: what expiry does to the other subjects' p99, and whether it keeps up with a terminal's peak. With it off, no budget in `test/cost` had to be raised.
+5. A line in the changelog, and tests of the setting's refusals and of `history keep`.
 
 These are known to be wrong or wanting:
 
-- Nothing shows that an expired value is in no file. It may linger in the log's reused files, Pebble's tables, a standby, or a backup's parts.
+- An expired value stays in a log's file until that is dropped or written over: the test on real processes found it in each server's first. It may also linger in Pebble's tables, a standby, or a backup's parts.
 - The last point before an abandonment, and the backups of a site that a restore replaced, hold their segments until someone deletes them. Nothing deletes the objects of a lost history that no backup names.
 - A segment that is lost for good holds its shard for good.
 - If a subject's newest snapshot is unusable, `Kind.Load` cannot fetch its beginning instead, and fails as `expired`.
