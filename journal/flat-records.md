@@ -43,6 +43,9 @@ Times on a shared machine varied by a factor of two, so two steadier measures st
 
 The four after the first were measured in one build, and are told apart by function.
 
+**The aim was missed.** Instructions fell 1.7 times. On real servers applying fell from 31% of their CPU to 19%, while the rest also shrank, and from 27 times its SHA-256 to between 16 and 20 times. Those are single profiles
+on a busy machine.
+
 The lookup of a new id went to the table in memory and to the filter of every sorted run, to learn that it is not in use. An id ends with the position of the entry that opens it, so it can be in use only if an earlier id
 named a later entry. A rejected step's can, and the head counts those. Otherwise only a faulty host makes one, and from format 7 the shard records that. **A shard that had subjects before format 7 keeps the lookup**, since nothing recorded it then.
 
@@ -72,10 +75,10 @@ Instructions that are left, for a commitment's two entries:
 | The journal's table, and lanes | 1,400 |
 | Copies and the rest | 1,400 |
 
-No function has over 5%. Three steps would each take a tenth or so:
+No function has over 5%. These are the steps that are left:
 
-1. Flat types for the rules themselves, as above. Do it together with the host's records, which pay the same.
+1. Flat types for the rules themselves, as above, for about 3,000. Do it together with the host's records, which pay the same.
 2. Heads as fixed words in the cache. That saves 1,400, but makes a cached head half as large again, and was left for that reason.
-3. Profile-guided builds, since most of what is left is calls that Go will not inline.
+3. A profile-guided build. With the profile of this very log it gave 5% fewer instructions, and took three minutes to compile, so none is kept.
 
-The parts have no walls yet. `rowWriter` is now the one door to the tables, with no wrappers behind it, so `rows.go`, `recent.go`, `row_sums.go`, `trail.go` and `layout.go` can become a package as they are.
+The parts have no walls yet. `rowWriter` is now the one door to the tables, with no wrappers behind it, so `rows.go`, `recent.go`, `row_sums.go`, `trail.go` and `layout.go` are the place to begin. That exports `rowKey`, which nearly every file uses.

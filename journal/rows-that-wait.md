@@ -39,6 +39,12 @@ The buffer alone took no allocation away. Decoding deliveries, items and timers 
 - **The first buffer gained nothing on real servers.** With messages of 800 bytes, applying took 23% of their CPU, against 21% before. It kept one checksum for each subject's list, and so hashed a kilobyte or two at each access.
   Each row now carries the two hashes that the trail needs anyway. They guard it in memory, and become its stored checksum.
 - **A holder's read of its inbox never came from memory** in that run. It looks up the row of the last outage, which most shards lack, and that opened an iterator on Pebble for every read: 3.5% of the servers' CPU. The memo has it now.
+- **Looking for the next alarm read every subject's list.** That was over 2% of the servers' CPU with timers that fire after 10 ms. Each list's slot now bounds its first alarm, and the search tries the next 16 ms first.
+  A timer with a new name also went to Pebble to learn that it was new, which the subject's count and the cache of timers mostly know.
+
+With messages of 800 bytes on three real servers (`BenchmarkVehicles`), applying went from 21.4% of their CPU to 18.9%, reads of inboxes from 4.6% to 1.8%, and checkpoints from 5.2% to 3.6%.
+Those are shares of one profile each, on a busy machine, and other work changed between the two builds. One build with the buffer off and on, in turn, cost 551, 460 and 597 µs a message against 524, 375 and 625.
+So the gain in time is within that machine's noise, and still needs a quiet one.
 
 ## What is left
 

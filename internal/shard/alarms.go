@@ -99,12 +99,20 @@ func (x *alarmIndex) tighten() {
 	if !x.due.loose {
 		return
 	}
-	from := dueKey(x.due.unixMS)
+	from := x.due.unixMS
 	x.due = dueBound{unixMS: never}
-	x.scan(from, dueTable.key().end(), func(key, _ []byte) bool {
+	first := func(key, _ []byte) bool {
 		x.due.unixMS = dueTime(key)
 		return false
-	})
+	}
+	// Among many recent alarms the next is near, and a short span leaves most of them unread.
+	const many, nearMS = 16, 16
+	if x.buffer != nil && x.buffer.counts[dueTable] >= many && from < never-nearMS {
+		x.scan(dueKey(from), dueKey(from+nearMS), first)
+	}
+	if x.due.unixMS == never {
+		x.scan(dueKey(from), dueTable.key().end(), first)
+	}
 }
 
 // fireDue removes some alarms that are due, and has each fired.

@@ -21,8 +21,8 @@ func (m *Machine) SpoilCache(which string) {
 	case "timers":
 		spoil(&m.timerCache.held, func(rows *[]timerRow) { (*rows)[0].value[4] ^= 1 })
 	case "recent":
-		for _, list := range m.buffer.bySubject.From(hashmap.Print{}) {
-			for _, row := range (*list).all() {
+		for _, slot := range m.buffer.bySubject.From(hashmap.Print{}) {
+			for _, row := range slot.list.all() {
 				row.key()[1] ^= 1
 			}
 		}

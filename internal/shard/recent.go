@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -52,7 +53,7 @@ const (
 
 // recentRows has the rows that wait. They hide those with the same keys in the tables. Deletions do not wait.
 type recentRows struct {
-	bySubject hashmap.Map[*recentList]
+	bySubject hashmap.Map[recentSlot]
 	// counts is by table.
 	counts [256]int32
 	bytes  int
@@ -68,6 +69,22 @@ type recentRows struct {
 	// lent has copies of the values that the present call of Apply has read. Between calls, lends is false.
 	lent  []byte
 	lends bool
+}
+
+type recentSlot struct {
+	list *recentList
+	// firstDue is not after the time in any key of dueTable that the list has. It spares a search for alarms most lists.
+	firstDue uint64
+}
+
+// dueIn returns the time in a key of dueTable, or in the start or end of a span of those, in the order of keys. Any other comes after all.
+func dueIn(key []byte) uint64 {
+	if table(key[0]) != dueTable {
+		return math.MaxUint64
+	}
+	var time [numberBytes]byte
+	copy(time[:], key[1:])
+	return binary.BigEndian.Uint64(time[:])
 }
 
 // recentList is one subject's rows, side by side in no order.
@@ -148,8 +165,8 @@ func (r *recentRows) printOf(subject []byte) hashmap.Print {
 
 // listOf returns nil if the subject has no rows here.
 func (r *recentRows) listOf(subject []byte) *recentList {
-	if list := r.bySubject.Get(r.printOf(subject)); list != nil {
-		return *list
+	if slot := r.bySubject.Get(r.printOf(subject)); slot != nil {
+		return slot.list
 	}
 	return nil
 }
@@ -159,12 +176,12 @@ func (r *recentRows) expect(subject hashmap.Print) { r.bySubject.Expect(subject)
 
 // prefetch starts to fetch a subject's list, or at depth 1 its rows.
 func (r *recentRows) prefetch(subject hashmap.Print, depth int) {
-	switch list := r.bySubject.Get(subject); {
-	case list == nil:
+	switch slot := r.bySubject.Get(subject); {
+	case slot == nil:
 	case depth == 0:
-		prefetch.Value(*list)
+		prefetch.Value(slot.list)
 	default:
-		prefetch.Bytes((*list).rows)
+		prefetch.Bytes(slot.list.rows)
 	}
 }
 
@@ -233,13 +250,14 @@ func (r *recentRows) add(hashes rowHashes, key, value []byte, absent bool) bool 
 	if !r.waits || size > mostRecentBytesOfOne || r.bytes > mostRecentBytes || isOutgoing(table(key[0])) && r.now < r.outgoingWaitsFrom || !mayBeRecent(key) {
 		return false
 	}
-	list := r.bySubject.Add(r.printOf(subjectIn(key)))
-	if *list == nil {
-		*list = r.newList()
-	} else if len((*list).rows)+size > mostRecentBytesOfOne {
+	slot := r.bySubject.Add(r.printOf(subjectIn(key)))
+	if slot.list == nil {
+		*slot = recentSlot{r.newList(), math.MaxUint64}
+	} else if len(slot.list.rows)+size > mostRecentBytesOfOne {
 		return false
 	}
-	l := *list
+	l := slot.list
+	slot.firstDue = min(slot.firstDue, dueIn(key))
 	var head [recentHeadBytes]byte
 	if head[stateAt] = recentPut; absent {
 		head[stateAt] = recentInserted
@@ -266,19 +284,28 @@ func (r *recentRows) newList() (list *recentList) {
 
 // between returns the rows from one key up to another, in no order. They are good until any is changed.
 func (r *recentRows) between(from, to rowKey) (rows []recentRow) {
-	gather := func(list *recentList) {
+	gather := func(list *recentList) (firstDue uint64) {
+		firstDue = math.MaxUint64
 		for _, row := range list.all() {
-			if key := row.key(); bytes.Compare(key, from) >= 0 && bytes.Compare(key, to) < 0 {
+			key := row.key()
+			if firstDue = min(firstDue, dueIn(key)); bytes.Compare(key, from) >= 0 && bytes.Compare(key, to) < 0 {
 				rows = append(rows, row)
 			}
 		}
+		return firstDue
 	}
 	if subject := subjectOfSpan(from, to); subject != nil {
 		gather(r.listOf(subject))
 		return rows
 	}
-	for _, list := range r.bySubject.From(hashmap.Print{}) {
-		gather(*list)
+	lastDue := uint64(math.MaxUint64)
+	if len(from) > 0 && len(to) > 0 && table(from[0]) == dueTable {
+		lastDue = dueIn(to)
+	}
+	for _, slot := range r.bySubject.From(hashmap.Print{}) {
+		if slot.firstDue <= lastDue {
+			slot.firstDue = gather(slot.list)
+		}
 	}
 	return rows
 }

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -112,6 +113,21 @@ func TestABacklogOfOneSubjectIsLeftToTheTables(t *testing.T) {
 	f.tick()
 	f.catchUp() // The trail shows that alarms fire in order, wherever they are.
 	require.Len(t, f.image(job).Inbox.Items, 50)
+}
+
+func TestTheNextOfManyRecentAlarmsIsFound(t *testing.T) {
+	f, random := newFollower(t), rand.New(rand.NewPCG(1, 2))
+	for i := range 40 {
+		due := timestamppb.New(time.UnixMilli(f.wall + 1 + random.Int64N(900)))
+		f.ok(f.begin(fmt.Sprint(job, i), runA))
+		f.ok(f.step(fmt.Sprint(job, i), &entry{Timers: []*tesselv1.Timer{{Name: "t", Due: due}}}))
+	}
+	for more := true; more; f.tick() {
+		require.Empty(t, f.catchUp())
+		due, _ := f.machine.NextDue()
+		f.wall, more = f.rig.machine.NextDue()
+		require.Equal(t, f.wall, due)
+	}
 }
 
 func TestALeaderThatReadsItsOutboxesHasThemWrittenAtOnce(t *testing.T) {

@@ -28,13 +28,13 @@ func (r *recentRows) hasOutgoing() bool {
 
 func (w recentWriter) writeLists(chosen func(*recentList) bool) {
 	var subjects []hashmap.Print
-	for subject, list := range w.buffer.bySubject.From(hashmap.Print{}) {
-		if chosen(*list) {
+	for subject, slot := range w.buffer.bySubject.From(hashmap.Print{}) {
+		if chosen(slot.list) {
 			subjects = append(subjects, subject)
 		}
 	}
 	for _, subject := range subjects {
-		w.writeList(subject, *w.buffer.bySubject.Get(subject))
+		w.writeList(subject, w.buffer.bySubject.Get(subject).list)
 	}
 }
 

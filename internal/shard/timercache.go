@@ -94,6 +94,12 @@ func (v *view) cachedTimers(h *head) (rows []timerRow, complete bool) {
 	return rows, int64(len(rows)) == h.TimerItems
 }
 
+// lacksTimer spares a new name a search of the disk. It is true only if the subject has no such timer.
+func (v *view) lacksTimer(h *head, name string) bool {
+	rows, complete := v.cachedTimers(h)
+	return complete && !slices.ContainsFunc(rows, func(row timerRow) bool { return row.name == name })
+}
+
 func (v *view) cacheTimers(h *head) {
 	if _, complete := v.cachedTimers(h); complete || h.TimerItems > mostCachedTimers {
 		return

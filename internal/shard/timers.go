@@ -23,6 +23,9 @@ type timerStore struct {
 
 func (sc *timerStore) editTimer(d *draft, name string) *edit[tesselv1.SetTimer] {
 	return d.timers.touch(name, func() *tesselv1.SetTimer {
+		if sc.lacksTimer(d.head, name) {
+			return nil
+		}
 		return borrowRow(&sc.rowReader, timerKey(d.head.subject, name), sc.spare.timers.reuse())
 	})
 }
