@@ -1468,7 +1468,7 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"commitment\x18\x01 \x01(\tR\n" +
 	"commitment\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xbe\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xc2\x01\n" +
 	"\n" +
 	"KeyVerdict\x12\x1e\n" +
 	"\n" +
@@ -1476,8 +1476,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"commitment\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12%\n" +
 	"\x0eholder_subject\x18\x03 \x01(\tR\rholderSubject\x12+\n" +
-	"\x11holder_commitment\x18\x04 \x01(\tR\x10holderCommitment\x12\"\n" +
-	"\tunstarted\x18\x05 \x01(\bB\x04\xf8\xf3(\aR\tunstarted\"R\n" +
+	"\x11holder_commitment\x18\x04 \x01(\tR\x10holderCommitment\x12&\n" +
+	"\tunstarted\x18\x05 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\tunstarted\"R\n" +
 	"\bMoveWish\x120\n" +
 	"\thand_over\x18\x01 \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"4\n" +

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/schema"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -83,4 +84,13 @@ func TestABacklogOfClaimsIsWritten(t *testing.T) {
 		require.Greater(t, len(d.tables.between([]byte("q"), []byte("r"))), 100+4000*n)
 	}
 	requireWritingBackChangesNothing(t, log[:3], rand.New(rand.NewPCG(1, 1)))
+}
+
+func TestAHostOfVersionSixIsGivenTheVerdictOnItsKey(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA, keyed("c", "k")))
+	r.carry()
+	item := r.inbox(job)[0]
+	require.True(t, item.GetVerdict().Unstarted)
+	require.Empty(t, schema.ForHost(item, 6).Newer(pb.Encode(item)), "its commitment would wait for ever")
 }
