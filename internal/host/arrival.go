@@ -21,7 +21,7 @@ type arrival struct {
 	at time.Duration
 }
 
-// arrive leaves a batch for the crew, so that the core which finds the subjects is the one that runs them.
+// arrive leaves a batch for the workers, so that the core which finds the subjects is the one that runs them.
 // A placed request is admitted at once, since it has been offered before and must not fall further behind.
 func (t *runner) arrive(batch arrival) {
 	batch.at = t.Clock.Uptime()

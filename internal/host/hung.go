@@ -19,7 +19,7 @@ import (
 // Go cannot stop a goroutine. So a handler that does not return is left behind: the
 // step that it was deciding is dropped, and the subject goes on from a fresh view.
 
-// worker is a goroutine of a crew. The runner's lock guards it.
+// worker is a goroutine that gives turns. The runner's lock guards it.
 type worker struct {
 	// goroutine is how its stack begins in a dump.
 	goroutine []byte
@@ -167,7 +167,7 @@ func (t *runner) depart(m *worker) {
 	}
 }
 
-// finishTurn ends the turn of a worker that was lost in a handler, and gives up its place in the crew.
+// finishTurn ends the turn of a worker that was lost in a handler, and gives up its place among the workers.
 func (t *runner) finishTurn(a *resident, s *scratch, why *tesselv1.Refusal, hurried bool) {
 	how := a.GiveUp(why, hurried)
 	s.Flush(false)

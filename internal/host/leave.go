@@ -70,7 +70,7 @@ func (h *Host) Fence(ctx context.Context, shard uint32, fence *pb.Fence) error {
 func (t *runner) takingTurns() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// The crew may also be at work on arrivals, which it now only turns away.
+	// The workers may also be at work on arrivals, which they now only turn away.
 	return t.workers.due.Len() > 0 || slices.ContainsFunc(t.workers.all, func(m *worker) bool { return m.serving != nil })
 }
 

@@ -25,7 +25,7 @@ const weighedAtOnce = 32
 // weigher is the goroutine that does those rounds.
 type weigher struct {
 	host *Host
-	// worker is its place in a crew while it has a subject's turn, so that a move or a stop can hurry it.
+	// worker is its place among the workers while it has a subject's turn, so that a move or a stop can hurry it.
 	worker *worker
 	round  uint64
 	// owed is how long it must rest for the work that it has done.

@@ -38,7 +38,7 @@ func (t *runner) queueTurn(a *resident) {
 	t.callWorker()
 }
 
-// callWorker makes sure that what was just left for the crew is soon seen to.
+// callWorker makes sure that what was just left for the workers is soon seen to.
 func (t *runner) callWorker() {
 	if c := &t.workers; c.working == 0 {
 		t.addWorker()
@@ -71,7 +71,7 @@ func (t *runner) startWatch() {
 	}
 }
 
-// sendHelp does for a crew that is held up whatever needs no handler, and sets its size.
+// sendHelp does for workers that are held up whatever needs no handler, and sets their number.
 func (t *runner) sendHelp() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -99,7 +99,7 @@ func (t *runner) sendHelp() {
 	}
 }
 
-// lacking is how many more goroutines the crew needs, which may be negative. One that gets on is enough.
+// lacking is how many more workers are needed, which may be negative. One that gets on is enough.
 func (t *runner) lacking() int {
 	c := &t.workers
 	slowTurns := c.turnsEnded < c.working*int(helpAfter/actor.SlowStep)

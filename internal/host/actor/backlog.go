@@ -9,7 +9,7 @@ import (
 )
 
 // A request, an outcome or a finding has a place among the inbox's items: it follows those that the wakes before it announced.
-// A host holds one page of an inbox, so it surveys the rest for where that ends, and which commitments it has word of.
+// A host holds one page of an inbox, so it surveys the rest for where that ends, and which commitments it has notices of.
 
 // backlog is what a subject knows of its whole inbox.
 type backlog struct {
@@ -112,7 +112,7 @@ func (a *Subject) noticeWaits(id string) bool {
 	return found && last >= a.nextItem()
 }
 
-// newsWaits reports whether the host knows of any word on a commitment that it has yet to record.
+// newsWaits reports whether the host knows of any notice of a commitment that it has yet to record.
 func (a *Subject) newsWaits(id string) bool {
 	return a.noticeWaits(id) || a.hasFinding(id) || slices.ContainsFunc(a.aside, func(late lateReport) bool { return commitmentOf(late.item) == id })
 }

@@ -20,7 +20,7 @@ func (a *Subject) beginLeaving(move HandOver) {
 	a.leaving.callers = append(a.leaving.callers, move.Asker)
 }
 
-// leave writes the epoch's last entry, once every other step has landed.
+// leave writes the epoch's last entry, once every other step has its result.
 func (a *Subject) leave() {
 	a.setHeld(false)
 	a.refuseAll(a.moving())

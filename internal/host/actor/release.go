@@ -89,7 +89,7 @@ func (a *Subject) noteChanges(f *InFlight, changes []*tesselv1.CommitmentChange)
 		case *tesselv1.CommitmentChange_Accept:
 			a.forgetTries(change.Id)
 			if change.Token != nil {
-				a.withdrawFrom(change.Id) // Word of an earlier call can overtake a repeat.
+				a.withdrawFrom(change.Id) // News of an earlier call can overtake a repeat.
 			}
 		case *tesselv1.CommitmentChange_Settle:
 			a.forgetTries(change.Id)

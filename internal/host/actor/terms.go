@@ -103,7 +103,7 @@ func (a *Subject) disownEarlierReleases() (some bool) {
 	return some
 }
 
-// giveUpForlorn settles one commitment that no repeat will. Its check, and any word of it that has come, go first.
+// giveUpForlorn settles one commitment that no repeat will. Its check, and any notice of it that has come, go first.
 func (a *Subject) giveUpForlorn() (done bool) {
 	for _, c := range a.view.Owed(commitment.Forlorn) {
 		action := a.Kind.Actions[c.Promise.Action]

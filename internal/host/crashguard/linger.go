@@ -21,7 +21,7 @@ import (
 // lingeringMemory is how long such a probe is kept after its rest. Its input may never come again.
 const lingeringMemory = 24 * time.Hour
 
-// lingering is a table's part in those probes.
+// lingering is a shard's part in those probes.
 type lingering struct {
 	// known spares a step the lock until some subject has had one.
 	known atomic.Bool

@@ -110,7 +110,7 @@ func (v *View) Apply(position uint64, events []*tesselv1.Event) (err error) {
 // Applying is how long events have taken since the state was last encoded. A state cannot grow much in little time.
 func (v *View) Applying() time.Duration { return v.applying }
 
-// SuspectEncoder says whether the next encoding must be on trial, and returns what was said before.
+// SuspectEncoder says whether the next encoding must be under a probe, and returns what was said before.
 func (v *View) SuspectEncoder(is bool) (was bool) {
 	was, v.suspectsEncoder = v.suspectsEncoder, is
 	return was

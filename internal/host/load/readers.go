@@ -60,7 +60,7 @@ func (a *audience) stir() {
 	}
 }
 
-// ReadState builds a copy of a subject's state from what its cluster has accepted. It leaves the subject's incarnation
+// ReadState builds a copy of a subject's state from what its cluster has accepted. It leaves the subject in memory
 // alone, since that runs ahead of what is saved. So any host that has the kind can answer; see journal/reading-state.md.
 func (h *Loader) ReadState(ctx context.Context, req *tesselv1.GetStateRequest) (*tesselv1.SubjectState, error) {
 	r, err := h.read(ctx, asked{subject: req.GetSubject(), replay: req.GetReplay()}, nil)

@@ -104,7 +104,7 @@ func (set *Set) Follow(shard uint32, commands [][]byte, results []*pb.Result, ha
 	f.due.Ring()
 }
 
-// run marks the time that it spends in the kinds' code. That code may end the process, and no trial would say whose it was.
+// run marks the time that it spends in the kinds' code. That code may end the process, and no probe would say whose it was.
 func (f *follower) run(ctx context.Context, files *warmfile.Folder) {
 	f.mark.Heed(ctx)
 	if files != nil {

@@ -28,13 +28,13 @@ func (t *Shard) TryEncoder(s *Standby) {
 
 // Changed lends the states that have changed since they were measured, for a round of weighing.
 func (t *Shard) Changed(round uint64) crashguard.States {
-	return &changedStandbys{round: round, table: t, all: t.takeUnweighed()}
+	return &changedStandbys{round: round, shard: t, all: t.takeUnweighed()}
 }
 
 // changedStandbys lends the states of standbys.
 type changedStandbys struct {
 	round uint64
-	table *Shard
+	shard *Shard
 	all   []*Standby
 }
 
@@ -43,7 +43,7 @@ func (c *changedStandbys) Len() int { return len(c.all) }
 func (c *changedStandbys) Subject(i int) string { return c.all[i].subject }
 
 func (c *changedStandbys) Borrow(i int) *decide.View {
-	standbys, s := c.table, c.all[i]
+	standbys, s := c.shard, c.all[i]
 	if i%fetchedAtOnce == 0 {
 		standbys.prefetch(c.all[i:min(i+fetchedAtOnce, len(c.all))])
 	}
@@ -67,9 +67,9 @@ func (c *changedStandbys) Borrow(i int) *decide.View {
 
 func (c *changedStandbys) GiveBack(i int, snapshot *tesselv1.Snapshot, err error) {
 	s := c.all[i]
-	c.table.Stash(s.subject, s.View, &s.Tail, snapshot)
+	c.shard.Stash(s.subject, s.View, &s.Tail, snapshot)
 	if s.Tail.Measured(&s.kind.Size, snapshot, err); errors.Is(err, crashguard.ErrGivenUp) {
 		s.View = nil
 	}
-	c.table.Release(s)
+	c.shard.Release(s)
 }

@@ -29,7 +29,7 @@ type Standby struct {
 	// steppedAt is about when the subject last took a step.
 	steppedAt time.Duration
 	bytes     int64
-	// unweighed says that its table lists it as such.
+	// unweighed says that its shard lists it as such.
 	unweighed bool
 }
 
