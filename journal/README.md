@@ -141,6 +141,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Deadlines in a lane](deadlines-in-a-lane.md): timers, halts and the next action with no link.
 - [Dead tractors](dead-tractors.md): the job of a tractor that dies in a hand-off.
 - [Reconnect storms](reconnect-storm.md): credit for uploads.
+- [Pacing a storm](pacing-a-storm.md): a schedule and turns for that credit, and what a tractor's step costs.
 - [Memory](tractor-memory.md): fitting a tractor into 40 MiB.
 
 ## Backup, restore and abandonment
