@@ -74,8 +74,9 @@ func syntaxError(err error) *Error {
 }
 
 func parsePlan(root *yaml.Node) *Plan {
-	f := fieldsOf(root, "the scenario", "seed", "duration", "fleet", "groups", "load", "readers", "faults", "expect")
+	f := fieldsOf(root, "the scenario", "seed", "duration", "fleet", "groups", "load", "readers", "faults", "expect", "labels")
 	p := &Plan{Seed: seed(f.required("seed")), Duration: positiveTime(f.required("duration"))}
+	p.Labels = optional(f, "labels", false, boolean)
 	p.parseFleet(f.required("fleet"))
 	groups := p.parseGroups(f.at["groups"])
 	p.assignRooms(groups)
@@ -108,12 +109,11 @@ func seed(n *yaml.Node) uint64 {
 }
 
 func (p *Plan) parseFleet(n *yaml.Node) {
-	f := fieldsOf(n, "fleet", "sites", "servers", "tractors", "subjects", "site_rtt", "tractor_lease", "can_ask", "labels")
+	f := fieldsOf(n, "fleet", "sites", "servers", "tractors", "subjects", "site_rtt", "tractor_lease", "can_ask")
 	p.Sites = make([]Site, optional(f, "sites", 1, whole(1, maxSites)))
 	p.SiteRTT = optional(f, "site_rtt", 0, timeSpan)
 	p.TractorLease = optional(f, "tractor_lease", 0, timeSpan)
 	p.CanAsk = optional(f, "can_ask", true, boolean)
-	p.Labels = optional(f, "labels", false, boolean)
 	servers := p.spread(f.required("servers"), maxServers, &p.Servers)
 	tractors := p.spread(f.at["tractors"], maxMembers, &p.Subjects)
 	p.Tractors = p.Subjects

@@ -43,7 +43,9 @@ func Draw(seed uint64, allowed []Extra) *Day {
 	history := newDice(seed, forHistory)
 	a.day.SegmentBytes, a.day.HistoryWait = pick[int64](history, 1<<10, 2<<10, 4<<10, 16<<10, 0), pick(history, time.Second, 35*time.Second, 0)
 	a.line("seed: %d\nduration: %v", seed, a.duration)
-	a.drawExtras(allowed)
+	if a.drawExtras(allowed); a.day.has(Labels) && !a.day.has(Upgrade) {
+		a.line("labels: true")
+	}
 	a.yard = newYard(a)
 	a.fleet()
 	a.yard.writeGroups()
@@ -83,10 +85,10 @@ func (a *author) fleet() {
 	first, subjects := founders+joining+working, a.between(6, 24)
 	if a.sites = []string{"site1"}; a.oneIn(6) {
 		a.sites = append(a.sites, "site2")
-		a.line("fleet: {sites: 2, servers: [%d, %d], subjects: [%d, 4], tractors: [%d, 0], site_rtt: %v, can_ask: %v, labels: %v}",
-			first, placement.Copies, subjects, len(a.yard.groups), a.upTo(40*time.Millisecond), !a.day.has(CannotAsk), !a.day.has(Upgrade))
+		a.line("fleet: {sites: 2, servers: [%d, %d], subjects: [%d, 4], tractors: [%d, 0], site_rtt: %v, can_ask: %v}",
+			first, placement.Copies, subjects, len(a.yard.groups), a.upTo(40*time.Millisecond), !a.day.has(CannotAsk))
 	} else {
-		a.line("fleet: {servers: %d, subjects: %d, tractors: %d, can_ask: %v, labels: %v}", first, subjects, len(a.yard.groups), !a.day.has(CannotAsk), !a.day.has(Upgrade))
+		a.line("fleet: {servers: %d, subjects: %d, tractors: %d, can_ask: %v}", first, subjects, len(a.yard.groups), !a.day.has(CannotAsk))
 	}
 	a.line("groups:\n  hot: {subjects: %d, in: site1, history: %d}\n  few: {subjects: 3, history: 0}", a.between(1, 2), pick(a.dice, 1, 1, 300))
 	for i := range founders {
