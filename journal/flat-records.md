@@ -46,6 +46,19 @@ The four after the first were measured in one build, and are told apart by funct
 **The aim was missed.** Instructions fell 1.7 times. On real servers applying fell from 31% of their CPU to 19%, while the rest also shrank, and from 27 times its SHA-256 to between 16 and 20 times. Those are single profiles
 on a busy machine.
 
+The recorded logs were also timed, on six shards with the collector off, five runs of each build in turn. The machine was busy. These include [the buffer of rows](rows-that-wait.md).
+
+| µs on one replica: median, and range | Before | After |
+| --- | --- | --- |
+| Step | 2.0 (1.9–2.2) | 1.7 (1.1–1.9) |
+| Commitment | 8.5 (5.9–11.0) | 3.9 (3.3–5.8) |
+| With a deadline | 10.7 (10.6–15.2) | 5.8 (4.9–6.8) |
+| Long action | 43 (38–45) | 22 (21–41) |
+| Message | 22 (17–23) | 10.6 (9.1–11.9) |
+| Timer | 18 (13–20) | 11.0 (8.7–12.1) |
+
+A plain step went from 8,400 instructions to 6,000.
+
 The lookup of a new id went to the table in memory and to the filter of every sorted run, to learn that it is not in use. An id ends with the position of the entry that opens it, so it can be in use only if an earlier id
 named a later entry. A rejected step's can, and the head counts those. Otherwise only a faulty host makes one, and from format 7 the shard records that. **A shard that had subjects before format 7 keeps the lookup**, since nothing recorded it then.
 
