@@ -27,6 +27,7 @@ The decision stands, as if the handler had had a private copy. The host logs an 
 | A map of 1,000, with a twin | 7.2 to 7.4 | 11.4 to 15.7 |
 
 Hashing allocates nothing. A twin doubles its state's memory, which counts against the cache. The kind `log` pays nothing.
+Later, usual maps were [read without reflection](../the-host-as-a-state-machine.md#maps), and a step on a map of 16 took 6.9 to 7.9 µs.
 
 **Not taken.**
 
