@@ -16,7 +16,7 @@ In a profile of the sync, applying uploads was an eighth of the servers' CPU. So
 | Bystanders' p99, ms | 149, 122 | 173, 100 | 61 | |
 | Servers' cores in that sync: computing, sending, on disk, waking | 3.6, 0.5, 0.2, 0.2 | 3.8, 0.6, 0.2, 0.3 | | |
 | Their 16 threads' time spent waiting, for work or a core | 72% | 69% | | |
-| Why the last were last | Credit was at its least throughout. | The first were live again, and took the cores. | All end together. Credit was behind its schedule from the start. | |
+| Why the last were last, as inferred from the rates | Credit was at its least throughout. | The first were live again, and took the cores. | All end together. Credit was behind its schedule from the start. | |
 
 In the whole scenario every promise held, 25.5 cores were used and none withheld, and flushes took 1.2 ms at the median and 7 at the p99.
 Its worst 5 s came 25 s after the sync had ended, in all six sites at once, with a flush of 73 ms. So that miss is the shared disk's, and the storm's own tail was lower by an unknown amount.
@@ -26,7 +26,7 @@ Two more runs of the fifth were spoiled by other work on their cores: 9.3 s for 
 
 | Change | Its own gain |
 | --- | --- |
-| [Ids in blocks](ids-in-blocks.md) | 7.9 to 3.0 µs a step on each replica. By itself it hardly moved the fifth's sync, 22.6 to 20.4 s, since that was bound by credit. |
+| [Ids in blocks](ids-in-blocks.md) | 7.9 to 3.0 µs a step on each replica. The fifth's sync stayed near 20 s, since that was bound by credit. |
 | A schedule: the least credit that ends each backlog in 35 s, unless commands take 20 ms longer | Not timed by itself, and a fifth of the backlog never needs it. In a model with waits that vary for other reasons, 100 s become 35. |
 | Turns of four credits | See the table, and below. |
 | A tractor's step: no question to the disk about its room, the name of its input stored in a mapped file, one spare copy from a reused buffer, no ids in the mirror | 138 to 125 µs of a simulated tractor's CPU for an offline step. In the profile they were 2.4, 4.0, 6.1 and 1.9% of it. |
