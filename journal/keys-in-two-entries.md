@@ -39,12 +39,44 @@ The promise checker took a keyed commitment that was cancelled unasked for a los
 
 ## Around the confirmation
 
-With two entries a profile still showed little work on keys, and everything else at twice its plain cost. Two causes were found by reading.
+With two entries a profile still showed little work on keys, and everything else at twice its plain cost. I read two causes in the code, and built a cure for each.
 
-- A batch of claims shared its server's queue for that shard with steps, and answers leave that queue in order. So every step waited for the confirmation of the claims before it. Claims now have a queue of their own.
-- Each batch had both followers apply at once, where they would gather 32 KiB first. Now a leader has one question open at a time, which covers all that was granted meanwhile. It goes to the follower that last agreed, and to the other after 10 ms.
+- A batch of claims shares its server's queue for that shard with steps, and answers leave that queue in order. So a step waits for the confirmation of the claims before it. *Apart:* claims get a queue of their own.
+- Each batch has both followers apply at once, where they would gather 32 KiB first. *Gathered:* a leader has one question open at a time, and puts it to one follower unless that is 10 ms late.
+
+Neither showed a gain, and the build with neither was the best, so both were taken out again. They are in the commit "Keep the confirming of grants out of the way of steps".
+My guess is that the shared queue makes batches larger. What it costs plain steps that run beside keyed work was not measured.
 
 A new shard also waited for its first checkpoint before it began a generation of keys, and then moved all its rows there one by one: 5.5% of a short run. Its first grant now does.
+
+## Numbers
+
+`tessel bench --local --server-cores 4 --warmup 3s --seed 4177 --concurrency 16384 --keys --action process`, or `http`, on a quiet machine of 32 cores, three runs in turn. No run had an error, a doubt or a wrong answer.
+
+| Build | Seconds | Thousands a second | µs each | p99, ms |
+| --- | --- | --- | --- | --- |
+| Version 6 | 16 | 50, 53, 43 | 209, 191, 235 | 1,065, 778, 1,352 |
+| Two entries, apart and gathered | 16 | 63, 54, 66 | 167, 190, 158 | 1,065, 1,114, 709 |
+| Three entries, apart and gathered | 8 | 66, 55, 66 | 157, 190, 157 | 782, 918, 729 |
+| Two entries, apart | 8 | 71, 64, 47 | 147, 161, 217 | 618, 897, 778 |
+| **Two entries, as kept** | 8 | 70, 73, 80 | 149, 140, 130 | 696, 733, 610 |
+| By HTTP: version 6 | 8 | 39, 40, 36 | 267, 261, 282 | 1,147, 1,073, 1,294 |
+| By HTTP: two entries, apart and gathered | 8 | 55, 51, 56 | 196, 209, 188 | 791, 602, 791 |
+
+**The aims are missed:** 1.25 times version 6 in runs of equal length where 2.4 was wanted, and 1.4 times by HTTP where twice was. The build that was kept has only short runs, which leave out most sealing.
+No two rows differ only in the entries, so **their own gain in rate is not shown**, and the rise over version 6 includes all other work on this version. The counts are sure: 3.11 entries to 2.04, five rounds to four, and one flush in series fewer.
+
+## What stands in the way
+
+Three profiles of 5 s from the second row: applying 17 to 23%, the host's turns 9 to 16%, checkpoints 7 to 10%, allocating 7 to 12%, and sealing keys 2 to 5%. Deciding, carrying and recording claims together are under 8%. There were 2.0 to 2.1 entries and 4 rows for each commitment, where `test/cost` has 2.4.
+In the slowest run 18% went to `watchSettlements`, which asks the shard for a settlement that the caller's host may not see, as after a change of leader. That is the likely cause of the spread.
+
+Next, in this order:
+
+1. Count the changes of leader in each run, and stop them. Until then no change under a fifth can be told from noise.
+2. Profile keyed and plain commitments side by side on a quiet machine. Keyed ones cost about twice as much in code that they share, which points to smaller batches.
+3. Make a lone claim part of its commitment's flat record. It is now copied and looked up by itself on each replica, and written with that record at each checkpoint.
+4. Let a shard call grants the first again once its loss is closed and swept.
 
 ## Beside the other features
 

@@ -3,7 +3,7 @@
 **Problem.** Only a leader answers, and replicas are compared about every 10 s. Until then a leader that had lost a row said that a handled request was not found, and one that had lost or misread a key granted it again.
 Version 5 had a bug of that kind. Two tests showed it on one replica. `node.TestALeaderThatLostAKeyDoesNotGrantItAgain` and `node.TestALeaderThatLostARowDoesNotSayThatNothingIsFound` show it on three, and fail without the fix.
 
-**Design.** The leader holds the answer, and puts a question to both other voters. Each applies the log up to the question's index, and gives its opinion. The first that agrees lets the answer go. Grants are now [confirmed more cheaply](keys-in-two-entries.md#around-the-confirmation).
+**Design.** The leader holds the answer, and puts a question to both other voters. Each applies the log up to the question's index, and gives its opinion. The first that agrees lets the answer go. [Asking less often, and only one](keys-in-two-entries.md#around-the-confirmation), was tried.
 Followers hear of a commit up to 20 ms late and apply it up to 40 ms later, so a question hurries both. It is off until the upgrade is finished, since version 6 gives no opinions.
 
 ## What I guessed wrong

@@ -33,9 +33,8 @@ type Router struct {
 	local  Local
 	tasks  *syncx.Group
 
-	// These are indexed by shard. Only the tags of those apart have apartTag.
-	queues, apart []*queue
-	turnedDown    syncx.Bell
+	queues     []*queue
+	turnedDown syncx.Bell
 	// callerBytes is indexed by shard.
 	callerBytes []atomic.Int64
 
@@ -56,7 +55,6 @@ func New(m *transport.Mesh, r *membership.Roster, local Local) *Router {
 	}
 	for shard := range r.View().Leaders {
 		router.queues = append(router.queues, &queue{router: router, shard: uint32(shard), first: randomTag()})
-		router.apart = append(router.apart, &queue{router: router, shard: uint32(shard), first: randomTag() | apartTag})
 	}
 	m.Handle(membership.AskChannel, router.serve)
 	m.Handle(membership.ReplyChannel, router.receive)
@@ -64,10 +62,7 @@ func New(m *transport.Mesh, r *membership.Roster, local Local) *Router {
 	return router
 }
 
-const apartTag = 1 << 63
-
-// randomTag leaves room to count up.
-func randomTag() uint64 { return rand.Uint64() >> 2 }
+func randomTag() uint64 { return rand.Uint64() >> 1 }
 
 // Close stops repeating commands, and ends the queries under way.
 func (r *Router) Close() { r.tasks.Stop() }
@@ -78,7 +73,6 @@ func (r *Router) followLeaders(ctx context.Context) {
 		view, changed := r.roster.Watch()
 		for shard, q := range r.queues {
 			q.follow(view.Leaders[shard])
-			r.apart[shard].follow(view.Leaders[shard])
 		}
 		select {
 		case <-ctx.Done():
@@ -90,9 +84,8 @@ func (r *Router) followLeaders(ctx context.Context) {
 			}
 		case <-pause:
 			pause = nil
-			for shard, q := range r.queues {
+			for _, q := range r.queues {
 				q.resume()
-				r.apart[shard].resume()
 			}
 		}
 	}
@@ -103,12 +96,9 @@ func (r *Router) receive(_ string, frame []byte) {
 	if reply.UnmarshalVT(frame) != nil || reply.Ticket == nil || int(reply.Ticket.Shard) >= len(r.queues) {
 		return
 	}
-	switch ticket := reply.Ticket; {
-	case ticket.Round == callRound:
+	if ticket := reply.Ticket; ticket.Round == callRound {
 		r.answered(ticket.Tag, reply)
-	case ticket.Tag&apartTag != 0:
-		r.apart[ticket.Shard].answered(ticket.Tag, ticket.Round, reply.Results)
-	default:
+	} else {
 		r.queues[ticket.Shard].answered(ticket.Tag, ticket.Round, reply.Results)
 	}
 }

@@ -18,7 +18,7 @@ func (r *Replica) confirmAbsence(ctx context.Context, t *tenure, q *pb.Query, an
 	defer cancel()
 	atOnce := q.CloneVT()
 	atOnce.WaitMs = 0
-	for o := range r.opinionsOn(ctx, &pb.Question{Index: r.state.Mark().Index, About: &pb.Question_Absence{Absence: atOnce}}, false) {
+	for o := range r.opinionsOn(ctx, &pb.Question{Index: r.state.Mark().Index, About: &pb.Question_Absence{Absence: atOnce}}) {
 		if o.Misses == nil {
 			continue
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -12,7 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
-// confirmTime bounds a grant's wait.
+// confirmTime bounds a grant's wait, since its sender's later commands wait too.
 const confirmTime = time.Second
 
 var unconfirmedGrant = &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, "no second replica has confirmed that the key is free")}
@@ -23,8 +22,6 @@ type granting struct {
 	held        []heldResults
 	batchedFrom uint64
 	lone        []*pb.KeyHolder
-	// These are as the call left them.
-	index, trail uint64
 }
 
 type heldResults struct {
@@ -61,58 +58,12 @@ func (r *Replica) confirmGrants(g granting) {
 		return
 	}
 	r.hasGranted.Store(true)
-	g.index, g.trail = r.state.Trail()
-	if g.lone != nil { // It may wait for the archive, so it holds up no other.
-		if started := r.tasks.Go(func(ctx context.Context) { r.confirm(ctx, g) }); !started {
-			release(g.held, false)
-		}
-	} else if r.confirming.add(g) && !r.tasks.Go(r.confirmInTurn) {
-		r.confirming.abandon() // The replica is closed.
+	index, trail := r.state.Trail()
+	q := &pb.Question{Index: index, About: &pb.Question_Grants{Grants: &pb.Grants{Trail: trail, BatchedFrom: g.batchedFrom, Lone: g.lone}}}
+	held := g.held
+	if started := r.tasks.Go(func(ctx context.Context) { release(held, r.confirmed(ctx, q)) }); !started {
+		release(held, false)
 	}
-}
-
-// confirming gathers the batches that are granted while a question is open. One on the last covers them all, and
-// lets a follower apply them in one call.
-type confirming struct {
-	mu      sync.Mutex
-	next    granting
-	running bool
-}
-
-// add reports whether the caller must see that it is taken.
-func (c *confirming) add(g granting) (idle bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	g.held, g.batchedFrom = append(c.next.held, g.held...), cmp.Or(c.next.batchedFrom, g.batchedFrom)
-	idle, c.next, c.running = !c.running, g, true
-	return idle
-}
-
-func (c *confirming) take() (g granting) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	g, c.next, c.running = c.next, granting{}, c.next.held != nil
-	return g
-}
-
-// abandon is for a state that is replaced, since a later trail would say nothing of its grants.
-func (c *confirming) abandon() {
-	c.mu.Lock()
-	held := c.next.held
-	c.next = granting{}
-	c.mu.Unlock()
-	release(held, false)
-}
-
-func (r *Replica) confirmInTurn(ctx context.Context) {
-	for g := r.confirming.take(); g.held != nil; g = r.confirming.take() {
-		r.confirm(ctx, g)
-	}
-}
-
-func (r *Replica) confirm(ctx context.Context, g granting) {
-	q := &pb.Question{Index: g.index, About: &pb.Question_Grants{Grants: &pb.Grants{Trail: g.trail, BatchedFrom: g.batchedFrom, Lone: g.lone}}}
-	release(g.held, r.confirmed(ctx, q))
 }
 
 func release(held []heldResults, confirmed bool) {
@@ -132,7 +83,7 @@ func release(held []heldResults, confirmed bool) {
 func (r *Replica) confirmed(ctx context.Context, q *pb.Question) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmTime)
 	defer cancel()
-	for o := range r.opinionsOn(ctx, q, true) {
+	for o := range r.opinionsOn(ctx, q) {
 		switch o.Stance {
 		case pb.Opinion_AGREES:
 			return true

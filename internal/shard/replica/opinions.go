@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -21,8 +20,6 @@ import (
 const (
 	// askAgainEvery makes up for a question or an opinion that was lost.
 	askAgainEvery = 200 * time.Millisecond
-	// askOthersAfter is how long a question that any one voter can settle goes only to the last that did.
-	askOthersAfter = 10 * time.Millisecond
 	// opinionTime bounds a replica's work on a question, whose asker is gone by then.
 	opinionTime = 2 * time.Second
 	// A server works on opinionsAtOnce questions, and cannot tell for any more.
@@ -33,8 +30,6 @@ const (
 type questions struct {
 	// open holds a chan opinion for each id.
 	open sync.Map
-	// settler is the voter that last agreed first.
-	settler atomic.Uint64
 }
 
 type opinion struct {
@@ -51,8 +46,7 @@ func (r *Replica) otherVoters() []multiraft.NodeID {
 
 // opinionsOn yields each other voter's opinion, until all that are heard have given one, or ctx ends.
 // A sole survivor agrees with itself, or it could never be repaired.
-// If one may do, the others are asked only when that is late or does not agree, so that they can go on applying lazily.
-func (r *Replica) opinionsOn(ctx context.Context, q *pb.Question, oneMayDo bool) iter.Seq[*pb.Opinion] {
+func (r *Replica) opinionsOn(ctx context.Context, q *pb.Question) iter.Seq[*pb.Opinion] {
 	return func(yield func(*pb.Opinion) bool) {
 		awaited := r.otherVoters()
 		if len(awaited) == 0 {
@@ -67,41 +61,21 @@ func (r *Replica) opinionsOn(ctx context.Context, q *pb.Question, oneMayDo bool)
 			r.group.Hurry(q.Index)
 			awaited = slices.DeleteFunc(awaited, func(id multiraft.NodeID) bool { return !r.Question(id, frame) })
 		}
-		settler, pause := multiraft.NodeID(r.questions.settler.Load()), askAgainEvery
-		if oneMayDo = oneMayDo && slices.Contains(awaited, settler); oneMayDo {
-			r.group.Hurry(q.Index)
-			oneMayDo = r.Question(settler, frame)
-		}
-		if oneMayDo {
-			pause = askOthersAfter
-		} else {
-			ask()
-		}
-		again := time.NewTimer(pause)
+		again := time.NewTicker(askAgainEvery)
 		defer again.Stop()
-		for len(awaited) > 0 {
+		for ask(); len(awaited) > 0; {
 			select {
 			case <-ctx.Done():
 				return
 			case <-again.C:
 				ask()
-				again.Reset(askAgainEvery)
 			case o := <-given:
-				i := slices.Index(awaited, o.of)
-				if i < 0 {
-					continue
-				}
-				if o.Stance == pb.Opinion_AGREES {
-					r.questions.settler.Store(uint64(o.of))
-				}
-				if awaited = slices.Delete(awaited, i, i+1); !yield(o.Opinion) {
-					return
-				}
-				if oneMayDo {
-					ask()
+				if i := slices.Index(awaited, o.of); i >= 0 {
+					if awaited = slices.Delete(awaited, i, i+1); !yield(o.Opinion) {
+						return
+					}
 				}
 			}
-			oneMayDo = false
 		}
 	}
 }
