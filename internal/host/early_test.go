@@ -271,3 +271,21 @@ func (l *keyedLift) loseKeys() {
 		l.site.accept(&pb.Command{Command: &pb.Command_LossRuling{LossRuling: ruling}})
 	}
 }
+
+func TestAGrantIsAnsweredThoughAHandOverTakesItsReleaseBack(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		l := releasedEarly(s)
+		pass(lease + time.Millisecond)
+		l.commands.shut() // Its call waits for a new lease.
+		require.True(t, l.claim())
+		l.offer(true)
+		moved := make(chan error, 1)
+		go func() { moved <- l.HandOver(t.Context(), box, "", "drain") }()
+		synctest.Wait()
+		l.commands.open()
+		require.NoError(t, <-moved)
+		synctest.Wait()
+		require.Zero(t, s.crane.called(l.id))
+		require.True(t, l.used, "its courier would wait for ever, and carry the claim no further")
+	})
+}

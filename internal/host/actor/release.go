@@ -131,7 +131,8 @@ func (a *Subject) releasesSaved(f *InFlight, result *pb.Result) {
 			a.ready.push(at)
 		}
 	}
-	for f.outcomes.pop() != nil {
+	for at := f.outcomes.pop(); at != nil; at = f.outcomes.pop() {
+		a.answerGrant(&at.grant, false) // A hand-over records none.
 		a.scratch.Counts.Releases--
 	}
 }
