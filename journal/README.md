@@ -234,3 +234,4 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Tests changed for the restart rule](tests-changed-for-the-restart-rule.md): seven more, and what each demands now.
 - [Narrowed promises](narrowed-promises.md): those that the manual had made weaker.
 - [Limits](limits-looked-at-again.md): a second search for fixes to those that were called unavoidable.
+- [The record of version 7](the-record-of-version-7.md): real processes under load and faults, checked from outside.

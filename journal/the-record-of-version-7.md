@@ -1,0 +1,62 @@
+# The record of version 7
+
+## Problem
+
+Version 7 rebuilt the host, the shard's records, keyed commitments, the log's flush, tractors' request ids and the failure detector, all at once. Their own tests share their authors' assumptions.
+So a model that wrote none of them recorded what clients sent and got while real processes failed, and checked that against [the promises](../docs/reference/promises.md).
+
+## Method
+
+The rig is that which judged version 6, and is not in this repository. It runs servers, workers and tractors behind proxies, with a crane that logs each call and an operator who rules truthfully from that log.
+A run has about a minute of uneven load and faults, with a fresh seed. The runs followed the main branch as it changed, on cores that were shared with much else, so most were starved at times.
+
+| Runs | Requests | Entries | Commitments | Reads | Faults | Finds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 88 | 1,320,985 | 2,218,295 | 579,053 | 896,890 | 2,859 | 4 |
+
+66 runs passed, 4 of them only once the checker had been corrected as below. 6 showed the finds. The last were of "Give a host of version 6 the verdicts on its keys" and just after, so **any later fix still needs a record**.
+
+The faults were kills of one server and of all, freezes, cuts, moves, takeovers and drains; old, empty and damaged disks; a spoiled end of the log after a kill of all; the same on tractors;
+restores from continuous backups and single ones; abandonments that lose steps; lost rooms; and rolls from version 6 forward, back and forward.
+
+## Finds
+
+| Find | Seen | Outcome |
+| --- | --- | --- |
+| **A wrong answer.** After a failover, a release that still awaited its key showed as in doubt, and took a ruling. A rival had used the key, so the operator found it done at the crane, and fulfilled a commitment that never ran. | Three times, in two runs | Fixed by "Put off a ruling on an early release until its key is decided". The 7 runs on keys since then passed. |
+| **A stall.** After `upgrade finish`, each verdict on a key had a field of version 7, so a tractor of version 6 was given none, and its keyed commitments waited for ever. | In four upgrades, one of them calm | Fixed by "Give a host of version 6 the verdicts on its keys". A calm and a rough upgrade then passed. |
+| A `not-started` ruling that is given to the API of a tractor of version 6 is recorded as a plain cancel. | Once | That program drops the field, and cannot be changed. [The guide](../docs/jobs.md#an-action-never-started) now says to give it to a server. |
+| A second restore asked for `--backup` when the replaced site's last backup had been taken by hand. | Once, in a run that was stopped unjudged | Fixed by "Let a replaced site's last backup be of any kind". |
+
+No run lost a confirmed step or repeated an action outside the promises' limits.
+
+## What changed in the checker
+
+It is stricter in four ways. After a loss, an undated retry that runs again, or a key that is granted again, is now a failure. A commitment that loses its key needs a rival that had not freed it.
+A restore must have all up to the time that it states. Listings by label and due time must match the journals.
+
+It allows more only where the manual now does:
+
+- A keyed commitment may have one release, in its opening entry, without its key. No call may come of that.
+- An abandonment may withdraw a cancel that its cut-off survivor wrote. The subject's handlers hear no more of it unless the work was done.
+- A `not-started` ruling may be overtaken by a repeat, if the journal records that.
+- After an upgrade, the operator rules on doubts about calls of version 6, which no system can close.
+
+Three of its older exceptions had missed a case: a deduplicated repeat that is put off returns to its doubt, a tractor that restarts on an old disk may begin an epoch that is never saved, and such a tractor may start a harmless offline action again.
+
+## Runs that did not pass, and were no find
+
+| Runs | Why |
+| --- | --- |
+| 7 | The checker or its operator did not know one of the above, or that a lookup needs a date after a loss. Two of them broke a rule that I had added wrongly, that each called key has an entry that grants it. |
+| 4 | The machine's disk filled. The sites refused writes as `disk_full`, and the runs ran out of patience. |
+| 2 | Kills from outside were blamed on a performer or a handler, which then [rested](../docs/reference/kinds.md#when-a-handler-fails) for longer than the rig waits. One came back after 104 s, and the other was not seen to. |
+| 1 | A request ran 0.6 s after a lookup had denied it. It had been 5 s on a Go client's stream to an overloaded server, while later ones for its subject ran, so I take it to have been "on its way". |
+| 2 | Unknown. My script for judging kept records again read an exit code that was always 0, and deleted them unread. They were an upgrade and a run on tractors, on the first build with keys in two entries. |
+
+Runs that the rig itself spoiled, by a taken port, a bad setting or labels that the build did not have yet, are not counted.
+
+## Not tried
+
+Unflushed writes that a power cut loses, which only the seeded days have; wrong clocks; clones; revocations and lesser roles; TypeScript; discarded messages; expiry; and loads high enough to pack proposals.
+The checker's own test, which forges a fault for each rule, has no forgeries for the new rules.
