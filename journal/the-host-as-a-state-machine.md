@@ -40,20 +40,28 @@ They now name what differs (`Provisional`, `Starter`, `Marks`), and not who.
 
 ## What each change gained
 
-The machine was shared with builds and tests, at a load of 60 to 200, and has no counter of instructions. So the counts are firm, and the times are not.
+The machine was shared with builds and tests, at a load of 60 to 200, and has no counter of instructions. So the counts in this table are firm, and its times are not.
 
 | Change | Count | Time, three alternating runs unless it says otherwise |
 | --- | --- | --- |
 | The split, events and effects | The budgets held. | Not timed by itself. A step takes the runner's lock once less, and is encoded outside it. |
 | No garbage of large records, and settlements that no handler is told of | In the host: 33 allocations and 5.4 KB for each commitment became 13 and 2.7 KB. The site's budget went from 70 to 45, and with keys from 80 to 60. | `BenchmarkKeptCommitment`, µs of CPU: 26.4, 26.4, 35.0 became 22.9, 24.0, 28.9. |
 | A settlement only moves a standby's tip; steps are decoded in place | | None that shows. Following a commitment took 3.5 and 3.2 µs, and then 3.2 and 3.4, in two runs of a benchmark that was not kept. |
-| Resent requests in batches | Of 402 loads and lookups, 7 or 8 need a query of their own. The rest take at most 8 queries. | Not timed. |
+| Resent requests in batches | Of 402 loads and lookups, 7 or 8 need a query of their own. The rest take at most 8 queries. | Three pairs on the shared machine gave medians of 200 to 900 ms away on both sides, which says nothing. |
 | Forwarding in batches | 100 requests for a worker take one frame, and one visit to its host, in place of 100. | Not timed. |
 | Maps read without reflection | | A typed step on a map of 16, µs: 12.2, 10.9, 10.6 became 6.9, 7.8, 7.9. A flat state took 5.3 to 7.8. Maps of 60 and 1,000 have twins, and did not change. |
 
-**A whole site showed no gain.** `tessel bench --local --action process --concurrency 4096` ran for 6 s with 100,000 subjects and two cores a server, before the split and after the work on garbage.
-A commitment took 104, 83, 67, 233 and 97 µs of CPU before, and 118, 137, 79, 99 and 119 after. That is worse in four pairs of five. The noise is larger than the difference, but a loss is not ruled out.
-In one pair of profiles the host and dispatch went from 29.3% of the CPU to 28.0%, though the second was still creating subjects. Repeat this on a quiet machine before anything else.
+**A whole site showed no gain in CPU.** On a quiet machine, `tessel bench --local --server-cores 4 --duration 8s --warmup 3s --subjects 100000 --action process --concurrency 4096` ran in turn
+just before and just after the changes to garbage, standbys and forwarding. The split and the takeover's batches were on both sides.
+
+| | Before | After |
+| --- | --- | --- |
+| µs of CPU for a commitment | 82.8, 73.9, 73.7 | 73.8, 74.6, 70.7 |
+| Thousands a second | 124, 135, 135 | 135, 134, 140 |
+| Peak memory, MB | 1,043, 1,100, 1,142 | 978, 990, 1,070 |
+
+The medians of CPU are the same. Five pairs on the shared machine ranged from 67 to 233 µs, and four were worse after.
+In one pair of profiles the host and dispatch went from 29.3% of the CPU to 28.0%, though the second was still creating subjects.
 
 **The aim was a third of the host's CPU, and that was missed by far.** Allocations came near it.
 
