@@ -37,8 +37,9 @@ Only the last was built. MinLZ leaves 57% of a proposal of commitments, and 77% 
 Two runs do not prove the gain in rate, and the runs with packing also had fewer changes of leader. The bytes are sure. Steps did not gain, so a proposal must now shrink by a third, where those runs asked for a fifth.
 After one that does not, the next 32 are not tried.
 
-Limits on entries in flight, unapplied or being caught up still count the unpacked size, which a block's header gives. Otherwise a proposal of zeros could take a thousand times its share of memory.
-So does the log's budget. At first it did not, and a log of entries that pack well would have taken many times as long to catch up from.
+The engine's own limits on entries in flight, unapplied or being caught up still count the unpacked size, which a block's header gives. Otherwise a proposal of zeros could take a thousand times its share of memory.
+Raft's two, `MaxCommittedSizePerReady` and `MaxInflightBytes`, count packed bytes. So by reading, a replay of very repetitive entries may unpack up to the log's budget at once. That was not tried.
+The unpacked size also goes for the log's budget. At first it did not, and a log of entries that pack well would have taken many times as long to catch up from.
 Proposals over 1 MiB go as they are, so the loop is never held for long. Backups hold unpacked batches.
 
 A leader packs only while its log grows by 40 MiB a second, which is about 60,000 commitments. With tapes and segments that is near what a plain cloud volume takes. Below it the CPU would buy nothing.

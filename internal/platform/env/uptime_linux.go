@@ -17,6 +17,8 @@ const (
 	leastJump = 100 * time.Microsecond
 	// offsetLasts bounds the harm of a wall clock that is set back by just the length of a suspend.
 	offsetLasts = 10 * time.Millisecond
+	// calibrationTries ends the search for a quick reading where there is none, as under a debugger.
+	calibrationTries = 3
 )
 
 var (
@@ -55,14 +57,18 @@ func (c *bootClock) uptime() time.Duration {
 func (c *bootClock) calibrate() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for {
+	for tries := 1; ; tries++ {
 		wallBefore, before := c.read()
 		boot := c.readBoot()
 		wall, now := c.read()
-		if now-before >= leastJump || (wall-wallBefore).Abs() >= leastJump {
-			continue // The thread was held up, or the machine suspended, between the readings.
-		}
 		o := &bootOffset{at: now, wall: wall - now, boot: boot - now}
+		// The thread may have been held up, or the machine suspended, between the readings.
+		if now-before >= leastJump || (wall-wallBefore).Abs() >= leastJump {
+			if tries < calibrationTries {
+				continue
+			}
+			o.at -= offsetLasts // It is as good as one slow system call, and serves no other.
+		}
 		if last := c.offset.Load(); last != nil {
 			o.boot = max(o.boot, last.boot)
 		}

@@ -59,3 +59,14 @@ func TestTheUptimeIsTheKernels(t *testing.T) {
 	require.GreaterOrEqual(t, uptime, before-leastJump)
 	require.LessOrEqual(t, uptime, after)
 }
+
+func TestTheUptimeIsToldWhereEverySystemCallIsSlow(t *testing.T) {
+	m := &machineClocks{boot: time.Hour}
+	clock := m.follower()
+	clock.readBoot = func() time.Duration { m.run(time.Millisecond); return m.boot }
+	for range 3 {
+		m.suspend(time.Second)
+		now := clock.uptime()
+		require.InDelta(t, m.boot, now, float64(2*time.Microsecond))
+	}
+}
