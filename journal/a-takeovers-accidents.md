@@ -21,7 +21,7 @@ An earlier trial had put the new leader's duties off by 100 to 330 ms, and showe
 
 | Symptom | Cause | Now |
 | --- | --- | --- |
-| Every shard of the victim had saved a step by 61 ms, and a caller waited 320. | The victim also ran subjects of a shard that it did not lead. That leader's link to it was idle, so it had no suspicion of its own, and fenced only at the silence of 350 ms. | It fences a run that any two servers suspect, and requests leave that host at once. |
+| Every shard of the victim had saved a step by 61 ms, and a caller waited 320. | The victim also ran subjects of a shard that it did not lead. That leader's link to it was idle, so it had no suspicion of its own, and fenced only at the silence of 350 ms. | It fences a run that any two servers suspect, and requests leave that host at once. `node.TestARunIsFencedThoughOnlyOtherServersSuspectItsHost` fails without that. |
 | After a rack froze, three new leaders led only 160 to 170 ms after their elections. | The rack had two of their five servers, and a leader waits two ticks before three will do. | With spares it asks one after two polls, or 10 to 20 ms. |
 
 The long wait was [brought back on purpose](bugs/two-old-disks-lost-a-step-saved-during-a-stall.md), since the last steps before a power cut would otherwise be on three servers. With [a spare](a-spare-fourth-copy.md) they are on four, and `spec/thin.pml` lets that happen at any time.
