@@ -49,6 +49,8 @@ My guess is that the shared queue makes batches larger. What it costs plain step
 
 A new shard also waited for its first checkpoint before it began a generation of keys, and then moved all its rows there one by one: 5.5% of a short run. Its first grant now does.
 
+A claim now stays in its outbox until the outcome's step, and a subject may have 256 releases for one destination. So the bound on one subject's unwritten claims went from 128 to 512, or a busy subject would write them all as rows. The shard's bound of 4,096 is the same. `shard.TestABacklogOfClaimsIsWritten` opens 600 in place of 200, to pass the new bound. It was not timed by itself.
+
 ## Numbers
 
 `tessel bench --local --server-cores 4 --warmup 3s --seed 4177 --concurrency 16384 --keys --action process`, or `http`, on a quiet machine of 32 cores, three runs in turn. No run had an error, a doubt or a wrong answer.

@@ -13,4 +13,7 @@ I had seen that checks wait for the key, and had thought about rulings only as f
 
 One that is denied with no proof now names the key's holder in `last_failure`. `describe` shows no token before the grant, so a report cannot be made by hand for a call that was never sent. A call that has started has its token, and its reports count at once.
 
+**After a restore** the same doubt hid its rival. An early release in the backup is in doubt before its verdict comes, and a denial then changed nothing, so it looked like a second holder of the key, though it could start nothing. `backup.TestABackupUnderLoadIsAConsistentCut` failed on that. The denial now gives the doubt a new reason, which names the holder.
+Such an echo takes a ruling before its verdict, since claims wait until the loss is closed.
+
 **Tests.** `host.TestNoRulingIsTakenOnAnEarlyReleaseUntilItsKeyIsDecided`, `host.TestAnEarlyReleaseThatIsDeniedAfterALossNamesItsRivalAndTakesARuling`.

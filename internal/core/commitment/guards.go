@@ -93,6 +93,9 @@ func (s Step) guardDoubt(r *Record, _ *Change) string {
 	if Accepted.Has(c) {
 		return s.guardSilence(c)
 	}
+	if verdict := s.Taken.GetVerdict(); InDoubt.Has(c) { // Only the loss of its key gives a doubt a new reason.
+		return unless(ReleasedEarly(c) && c.EchoMs > 0 && verdict.GetCommitment() == c.Id && !verdict.Granted, notOpenAndReleased)
+	}
 	if c.EchoMs > 0 {
 		return ""
 	}

@@ -196,7 +196,7 @@ func OnVerdict(c *tesselv1.Commitment, verdict *tesselv1.KeyVerdict, h Holder) *
 		return &Change{Id: c.Id, By: h.Self().Name, Failure: brief(lost), Change: &tesselv1.CommitmentChange_CancelRequested{CancelRequested: true}}
 	case c.EchoMs == 0:
 		return settling(c.Id, unstarted(h.Self().Name, lost))
-	case (Claiming | Released).Has(c):
+	case Claiming.Has(c), ReleasedEarly(c) && c.Acceptance == nil: // One that is in doubt already must name its rival too.
 		return Doubt(c.Id, lost+", but this one may have won it in steps that a restore or an abandonment lost")
 	default:
 		return nil

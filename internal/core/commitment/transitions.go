@@ -69,7 +69,7 @@ var transitions = [...]transition{
 	handBack: {from: Released | InDoubt, to: Waiting, otherwise: notReleased, guard: Step.guardHandBack, effect: noteHandBack},
 	accept:   {from: Released | Accepted | InDoubt, to: Accepted, otherwise: notReleased, guard: Step.guardAcceptance, effect: noteAcceptance},
 
-	doubt:        {from: Open, to: InDoubt, otherwise: notOpenAndReleased, guard: Step.guardDoubt, effect: noteDoubt},
+	doubt:        {from: Unsettled, to: InDoubt, otherwise: notOpenAndReleased, guard: Step.guardDoubt, effect: noteDoubt},
 	takeFreshKey: {from: InDoubt, to: Waiting, otherwise: "it is not in doubt", guard: Step.guardFreshKey, effect: changeKey},
 
 	withdraw:          {from: Unsettled, to: Settled, guard: Step.guardWithdrawal},
