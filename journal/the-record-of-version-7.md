@@ -12,9 +12,9 @@ A run has about a minute of uneven load and faults, with a fresh seed. The runs 
 
 | Runs | Requests | Entries | Commitments | Reads | Faults | Finds |
 | --- | --- | --- | --- | --- | --- | --- |
-| 88 | 1,320,985 | 2,218,295 | 579,053 | 896,890 | 2,859 | 4 |
+| 100 | 1,474,430 | 2,517,206 | 671,505 | 1,010,822 | 3,240 | 4 |
 
-66 runs passed, 4 of them only once the checker had been corrected as below. 6 showed the finds. The last were of "Give a host of version 6 the verdicts on its keys" and just after, so **any later fix still needs a record**.
+77 runs passed, 4 of them only once the checker had been corrected as below. 6 showed the finds. The last were of "Give a host of version 6 the verdicts on its keys" and just after, so **later fixes, of which keys have two, still need a record**.
 
 The faults were kills of one server and of all, freezes, cuts, moves, takeovers and drains; old, empty and damaged disks; a spoiled end of the log after a kill of all; the same on tractors;
 restores from continuous backups and single ones; abandonments that lose steps; lost rooms; and rolls from version 6 forward, back and forward.
@@ -52,6 +52,7 @@ Three of its older exceptions had missed a case: a deduplicated repeat that is p
 | 4 | The machine's disk filled. The sites refused writes as `disk_full`, and the runs ran out of patience. |
 | 2 | Kills from outside were blamed on a performer or a handler, which then [rested](../docs/reference/kinds.md#when-a-handler-fails) for longer than the rig waits. One came back after 104 s, and the other was not seen to. |
 | 1 | A request ran 0.6 s after a lookup had denied it. It had been 5 s on a Go client's stream to an overloaded server, while later ones for its subject ran, so I take it to have been "on its way". |
+| 1 | After an abandonment, a deduplicated call of the sole survivor stayed in doubt, as [`remembers_keys`](../docs/reference/configuration.md#targets) says. The operator now rules on those. |
 | 2 | Unknown. My script for judging kept records again read an exit code that was always 0, and deleted them unread. They were an upgrade and a run on tractors, on the first build with keys in two entries. |
 
 Runs that the rig itself spoiled, by a taken port, a bad setting or labels that the build did not have yet, are not counted.
