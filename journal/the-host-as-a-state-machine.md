@@ -47,7 +47,7 @@ The machine was shared with builds and tests, at a load of 60 to 200, and has no
 | The split, events and effects | The budgets held. | Not timed by itself. A step takes the runner's lock once less, and is encoded outside it. |
 | No garbage of large records, and settlements that no handler is told of | In the host: 33 allocations and 5.4 KB for each commitment became 13 and 2.7 KB. The site's budget went from 70 to 45, and with keys from 80 to 60. | `BenchmarkKeptCommitment`, µs of CPU: 26.4, 26.4, 35.0 became 22.9, 24.0, 28.9. |
 | A settlement only moves a standby's tip; steps are decoded in place | | None that shows. Following a commitment took 3.5 and 3.2 µs, and then 3.2 and 3.4, in two runs of a benchmark that was not kept. |
-| Resent requests in batches | Of 402 loads and lookups, 7 or 8 need a query of their own. The rest take at most 8 queries. | Three pairs on the shared machine gave medians of 200 to 900 ms away on both sides, which says nothing. |
+| Resent requests in batches | Of 402 loads and lookups, 7 or 8 need a query of their own. The rest take at most 8 queries. | None that shows. On a quiet machine, `bench/failover` at 50,000 a second gave the client median times away of 81, 75 and 71 ms before, and 74, 76 and 87 after, of five faults each. |
 | Forwarding in batches | 100 requests for a worker take one frame, and one visit to its host, in place of 100. | Not timed. |
 | Maps read without reflection | | A typed step on a map of 16, µs: 12.2, 10.9, 10.6 became 6.9, 7.8, 7.9. A flat state took 5.3 to 7.8. Maps of 60 and 1,000 have twins, and did not change. |
 
