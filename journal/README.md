@@ -3,6 +3,9 @@
 Why each design was chosen: the problem, the options with their numbers, and what failed. An entry tells of the code as it was then;
 [the manual](../docs) describes it now. Bugs are in [bugs/](bugs), a file each, named for what went wrong.
 
+Earlier entries use words that the code has since replaced: a *parcel* is an outbox item, a *courier* the outbox relay, a *trail* a running checksum, a *tape* an entry log,
+a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight step, and an *incarnation* an `actor.Subject`.
+
 ## Consensus and durability
 
 - [The consensus library](consensus-library.md): which Raft library, and how many groups are driven in batches.

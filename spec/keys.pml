@@ -1,4 +1,4 @@
-/* Two commitments of different subjects claim one chosen key (internal/shard/keys.go, internal/shard/replica/courier.go).
+/* Two commitments of different subjects claim one chosen key (internal/shard/keys.go, internal/shard/replica/outboxrelay.go).
  * A grant reaches its subject through the inbox, or straight from the courier in the step that records it.
  * A claim on a key that is taken is denied only on the word of the holder's shard, which may instead bring the holder's unclaim.
  * The courier is handed a new claim as it is saved, and forgets its queue without reading it unless it has been told of more.

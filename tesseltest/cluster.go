@@ -154,10 +154,10 @@ func (c *cluster) deliverAll() {
 }
 
 // deliver reports whether any queue moved. One stays if its receiver's inbox is full, or its key's holder is being cancelled.
-func (c *cluster) deliver(queues []*pb.Parcels) (moved bool) {
-	for _, parcels := range queues {
-		delivered := shard.DeliverHere(parcels, c.apply, c.shard.Query)
-		if first := parcels.Parcels[0]; delivered.GetPosition() > first.Position || delivered.GetPosition() == first.Position && delivered.GetIndex() >= first.Index {
+func (c *cluster) deliver(queues []*pb.OutboxItems) (moved bool) {
+	for _, outboxItems := range queues {
+		delivered := shard.DeliverHere(outboxItems, c.apply, c.shard.Query)
+		if first := outboxItems.OutboxItems[0]; delivered.GetPosition() > first.Position || delivered.GetPosition() == first.Position && delivered.GetIndex() >= first.Index {
 			c.apply(&pb.Command{Command: &pb.Command_Delivered{Delivered: delivered}})
 			moved = true
 		}

@@ -139,7 +139,7 @@ func (s *Site) Advance(span time.Duration) {
 		if due, ok := s.cluster.shard.NextDue(); ok && due < end.UnixMilli() {
 			next = time.UnixMilli(max(due, s.Now().UnixMilli()+1))
 		}
-		if due, now := s.cluster.shard.NextChore(), s.cluster.clock.shardMS(); due < uint64(next.Sub(start).Milliseconds()) {
+		if due, now := s.cluster.shard.NextTask(), s.cluster.clock.shardMS(); due < uint64(next.Sub(start).Milliseconds()) {
 			next = start.Add(time.Duration(max(due, now+1)) * time.Millisecond)
 		}
 		before := s.Now()

@@ -151,16 +151,16 @@ func (s *site) measure(ctx context.Context) (kept, error) {
 	return last, ctx.Err()
 }
 
-// look leaves out the tapes, which swing by hundreds of megabytes at any age.
+// look leaves out the entry logs, which swing by hundreds of megabytes at any age.
 func (s *site) look() (k kept, _ error) {
 	store, err := devcluster.FolderBytes(s.path(s.rebuilt(), "store"))
-	tapes, failed := devcluster.FolderBytes(s.path(s.rebuilt(), "store/tapes"))
+	entryLogs, failed := devcluster.FolderBytes(s.path(s.rebuilt(), "store/tapes"))
 	files, unlisted := os.ReadDir(s.path(s.rebuilt(), "segments"))
 	for _, file := range files {
 		if info, ok := segment.ParseName(file.Name()); ok && info.IsDigests() {
 			k.digestBytes, k.digestFiles = k.digestBytes+info.Bytes, k.digestFiles+1
 		}
 	}
-	k.liveBytes = store - tapes
+	k.liveBytes = store - entryLogs
 	return k, errors.Join(err, failed, unlisted)
 }

@@ -102,7 +102,7 @@ func TestATractorSpeaksOnlyForItself(t *testing.T) {
 			"fence another tractor":     {Command: &pb.Command_Fence{Fence: &pb.Fence{Run: othersBefore.Run, Tractor: "t2"}}},
 			"fence a run yet to come":   {Command: &pb.Command_Fence{Fence: &pb.Fence{Run: 7}}},
 			"take its subject over":     {Command: &pb.Command_Takeover{Takeover: &pb.Takeover{Subject: own.subject, Epoch: before.Epoch}}},
-			"deliver a message":         {Command: &pb.Command_Deliver{Deliver: &pb.Parcels{From: other.subject}}},
+			"deliver a message":         {Command: &pb.Command_Deliver{Deliver: &pb.OutboxItems{From: other.subject}}},
 			"write a bare step":         {Command: &pb.Command_Step{Step: &pb.Step{Subject: own.subject}}},
 		} {
 			result, err := session.Command(y.ctx, command)

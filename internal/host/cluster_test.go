@@ -38,7 +38,7 @@ type site struct {
 	boots atomic.Uint64
 	// chosen is the host that the leader wakes, if any.
 	chosen atomic.Pointer[node]
-	// stuck stops the delivery of parcels.
+	// stuck stops the delivery of outbox items.
 	stuck atomic.Bool
 
 	goroutines sync.WaitGroup
@@ -118,17 +118,17 @@ func (s *site) sweep() {
 	}
 }
 
-// lead fires timers, delivers parcels and repeats wakes.
+// lead fires timers, delivers outbox items and repeats wakes.
 func (s *site) lead() {
 	for tick := 1; sleep(s.ctx, 100*time.Millisecond); tick++ {
-		if due, ok := s.shard.NextDue(); ok && due <= time.Now().UnixMilli() || s.shard.NextChore() <= uint64(s.clock.Uptime().Milliseconds()) {
+		if due, ok := s.shard.NextDue(); ok && due <= time.Now().UnixMilli() || s.shard.NextTask() <= uint64(s.clock.Uptime().Milliseconds()) {
 			s.apply()
 		}
 		if !s.stuck.Load() {
 			queues, err := s.shard.Outgoing(nil, 100)
 			assert.NoError(s.t, err)
-			for _, parcels := range queues {
-				if delivered := shard.DeliverHere(parcels, func(c *pb.Command) *pb.Result { return s.apply(c)[0] }, s.shard.Query); delivered != nil {
+			for _, outboxItems := range queues {
+				if delivered := shard.DeliverHere(outboxItems, func(c *pb.Command) *pb.Result { return s.apply(c)[0] }, s.shard.Query); delivered != nil {
 					s.apply(&pb.Command{Command: &pb.Command_Delivered{Delivered: delivered}})
 				}
 			}

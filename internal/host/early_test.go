@@ -209,10 +209,10 @@ func TestACallWhoseKeyIsTakenAwayIsNotCalledUnstarted(t *testing.T) {
 		s.crane.busy.shut()
 		require.True(t, l.claim())
 		l.offer(true)
-		s.accept(st.Deliver(&pb.Parcels{
-			From: shard.ImporterSubject, Destination: &pb.Parcels_Key{Key: l.key},
-			Parcels: []*pb.Parcel{{Position: 1, Content: &pb.Parcel_Claim{Claim: shard.ImporterCommitment}}},
-			Holder:  &pb.HolderWord{Of: &pb.KeyHolder{Key: l.key, Subject: box, Commitment: l.id}, GaveUp: true},
+		s.accept(st.Deliver(&pb.OutboxItems{
+			From: shard.ImporterSubject, Destination: &pb.OutboxItems_Key{Key: l.key},
+			OutboxItems: []*pb.OutboxItem{{Position: 1, Content: &pb.OutboxItem_Claim{Claim: shard.ImporterCommitment}}},
+			Holder:      &pb.HolderWord{Of: &pb.KeyHolder{Key: l.key, Subject: box, Commitment: l.id}, GaveUp: true},
 		}))
 		s.stuck.Store(false)
 		pass(500 * time.Millisecond)

@@ -119,18 +119,18 @@ func (n *lifetime) reachable(q shard.Queue) *tesselv1.Refusal {
 	return why
 }
 
-// deliver takes parcels to the shard of their receiver or key. While that shard
+// deliver takes outbox items to the shard of their receiver or key. While that shard
 // is out of reach they stay in their outbox, and leave room for others.
-func (n *lifetime) deliver(parcels *pb.Parcels, done func(*pb.Result)) {
-	via, shard, why := n.wayTo(parcels.GetTo(), parcels.GetKey())
+func (n *lifetime) deliver(outboxItems *pb.OutboxItems, done func(*pb.Result)) {
+	via, shard, why := n.wayTo(outboxItems.GetTo(), outboxItems.GetKey())
 	if why != nil {
 		done(nil)
 		return
 	}
 	if via != n {
-		done = via.untilClosed(n.labelMoments(parcels, via, shard, done))
+		done = via.untilClosed(n.labelMoments(outboxItems, via, shard, done))
 	}
-	via.router.Submit(shard, &pb.Command{Command: &pb.Command_Deliver{Deliver: parcels}}, done)
+	via.router.Submit(shard, &pb.Command{Command: &pb.Command_Deliver{Deliver: outboxItems}}, done)
 }
 
 // Send and Command refuse at once what a shard has no room for.

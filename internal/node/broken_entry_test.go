@@ -16,17 +16,17 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 )
 
-// alterTapes changes a word and keeps its chunk's checksum right, as bad memory would.
-func alterTapes(t *testing.T, disk vfs.FS, from, to string) (chunks int) {
+// alterEntryLogs changes a word and keeps its chunk's checksum right, as bad memory would.
+func alterEntryLogs(t *testing.T, disk vfs.FS, from, to string) (chunks int) {
 	for _, name := range filesUnder(t, disk, "/data/store/tapes") {
 		file, err := disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		tape, err := io.ReadAll(file)
+		entryLog, err := io.ReadAll(file)
 		require.NoError(t, err)
 		var size int
-		for at := 0; at < len(tape); at += size {
-			size = int(binary.BigEndian.Uint32(tape[at+4:]))
-			if chunk := tape[at:][:size]; bytes.Contains(chunk, []byte(from)) {
+		for at := 0; at < len(entryLog); at += size {
+			size = int(binary.BigEndian.Uint32(entryLog[at+4:]))
+			if chunk := entryLog[at:][:size]; bytes.Contains(chunk, []byte(from)) {
 				chunk, chunks = bytes.ReplaceAll(chunk, []byte(from), []byte(to)), chunks+1
 				binary.BigEndian.PutUint32(chunk, chain.Checksum(chunk[4:]))
 				_, err = file.WriteAt(chunk, int64(at))
@@ -43,7 +43,7 @@ func TestAFeedGivesASoundReplicasEntryInPlaceOfABrokenOne(t *testing.T) {
 		_, err := trySend(t, s.Client(), inShardZero("s/log/z"), "crane-14", time.Minute)
 		require.NoError(t, err)
 		pad(t, s, inShardZero("s/log/a"), 48)
-		require.Equal(t, 1, alterTapes(t, s.Disks[s.AwaitHealth().Shards[0].Leader], "crane-14", "crane-15"))
+		require.Equal(t, 1, alterEntryLogs(t, s.Disks[s.AwaitHealth().Shards[0].Leader], "crane-14", "crane-15"))
 
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 		defer cancel()

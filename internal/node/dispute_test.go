@@ -21,8 +21,8 @@ import (
 
 const disputed = "shard 0: its replica is in dispute"
 
-// noTrail is a format whose writes are in no trail, like a row that changed after it was written.
-const noTrail = 3
+// noRunningSum is a format whose writes are in no running checksum, like a row that changed after it was written.
+const noRunningSum = 3
 
 var straySubject = inShardZero("s/unhosted/a")
 
@@ -131,11 +131,11 @@ func TestAWrongReplicaThatWasCopiedGivesNoWrongAnswer(t *testing.T) {
 	})
 }
 
-// The trails agree, so only the slice that has the row shows anything.
+// The running checksums agree, so only the slice that has the row shows anything.
 func TestADisputeOutlastsRestartsAFreshCopyAndTheDeathOfItsOtherSide(t *testing.T) {
 	inIdleTrimmedSite(t, func(t *testing.T, s *nodetest.Site) {
 		load := savedLoad(s)
-		copyWrongReplica(t, s, noTrail)
+		copyWrongReplica(t, s, noRunningSum)
 		began := time.Now()
 		awaitDispute(s)
 		require.Less(t, time.Since(began), 4*time.Second, "a copy is compared at once")
@@ -178,7 +178,7 @@ func TestNoCopyReplacesADisputedReplicaUntilAnOperatorGivesItUp(t *testing.T) {
 func TestTwoReplicasThatDifferWaitForTheThirdToDecide(t *testing.T) {
 	inIdleTrimmedSite(t, func(t *testing.T, s *nodetest.Site) {
 		s.Kill("s1")
-		plantStray(t, s, "s1", noTrail)
+		plantStray(t, s, "s1", noRunningSum)
 		s.Start("s1")
 		s.AwaitHealth()
 		s.Kill("s3")
@@ -190,14 +190,14 @@ func TestTwoReplicasThatDifferWaitForTheThirdToDecide(t *testing.T) {
 	})
 }
 
-// The leader's trail parts from the others' as it takes a request for a repeat. A replica then moves, before any slice is due.
+// The leader's running checksum parts from the others' as it takes a request for a repeat. A replica then moves, before any slice is due.
 func TestALeaderThatHasGoneWrongIsOutvotedBeforeItIsCopied(t *testing.T) {
 	inIdleTrimmedSite(t, func(t *testing.T, s *nodetest.Site) {
 		leader := s.AwaitHealth().Shards[0].Leader
 		others := slices.DeleteFunc(s.Servers(), func(name string) bool { return name == leader })
 		time.Sleep(time.Second)
 		s.Kill(s.Servers()...)
-		plantStray(t, s, leader, noTrail)
+		plantStray(t, s, leader, noRunningSum)
 		s.Start(leader, others[0], others[1])
 		require.Equal(t, leader, s.AwaitHealth().Shards[0].Leader)
 		_, _ = s.Client().Send(within(t, time.Second), &tesselv1.SendRequest{Subject: straySubject, Command: "do", RequestId: "stray", QueueSeconds: 60})
@@ -242,7 +242,7 @@ func TestADisputeEndsWhenItsStoreIsSetAside(t *testing.T) {
 func TestAServerThatMissedTheEndOfItsDisputeTakesACopy(t *testing.T) {
 	inIdleTrimmedSite(t, func(t *testing.T, s *nodetest.Site) {
 		s.Kill("s1")
-		plantStray(t, s, "s1", noTrail)
+		plantStray(t, s, "s1", noRunningSum)
 		s.Start("s1")
 		s.AwaitHealth()
 		s.Net.CutBoth("s3", "s1")

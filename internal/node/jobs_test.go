@@ -24,12 +24,12 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
-// chore is the one command of the kind of that name.
-type chore struct {
+// task is the one command of the kind "chore".
+type task struct {
 	Labels  map[string]string
 	LateBy  time.Duration
 	Tell    string
-	Message *chore
+	Message *task
 	Refuse  bool
 	Retire  bool
 }
@@ -39,14 +39,14 @@ type terminals struct {
 	*testing.T
 	east, west *nodetest.Site
 	client     *client.Client
-	do         *tessel.CommandType[chore, tessel.None]
+	do         *tessel.CommandType[task, tessel.None]
 }
 
 func inTerminals(t *testing.T, prepare func(*terminals), test func(*terminals), options ...tessel.Option) {
 	t.Parallel()
-	chores, x := tessel.Define[int]("chore", options...), new(terminals)
-	done := tessel.Event(chores, "done", func(n *int, _ bool) { *n++ })
-	x.do = tessel.Command(chores, "do", func(d *tessel.Decision, _ int, c chore) error {
+	tasks, x := tessel.Define[int]("chore", options...), new(terminals)
+	done := tessel.Event(tasks, "done", func(n *int, _ bool) { *n++ })
+	x.do = tessel.Command(tasks, "do", func(d *tessel.Decision, _ int, c task) error {
 		if c.Refuse {
 			return tessel.Refuse("busy", "not now")
 		}
@@ -65,7 +65,7 @@ func inTerminals(t *testing.T, prepare func(*terminals), test func(*terminals), 
 		}
 		return nil
 	})
-	bound, err := chores.Bind()
+	bound, err := tasks.Bind()
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		net := nodetest.NewNetwork(1)
@@ -83,12 +83,12 @@ func inTerminals(t *testing.T, prepare func(*terminals), test func(*terminals), 
 	})
 }
 
-func (x *terminals) try(subject string, c chore) error {
+func (x *terminals) try(subject string, c task) error {
 	_, _, err := x.do.Send(x.Context(), x.client, subject, c)
 	return err
 }
 
-func (x *terminals) send(subject string, c chore) {
+func (x *terminals) send(subject string, c task) {
 	x.Helper()
 	require.NoError(x, x.try(subject, c))
 }
@@ -116,9 +116,9 @@ func TestLateSubjectsOfAllSitesAreListedWorstFirstAndAnUnreachedSiteIsNamed(t *t
 		var want []string
 		for i := range 30 {
 			id := fmt.Sprintf("%s/chore/%d", []string{"east", "west"}[i%2], i)
-			x.send(id, chore{Labels: aurora, LateBy: time.Duration(100-i) * time.Hour})
-			x.send(id+"-early", chore{Labels: aurora, LateBy: -time.Hour})
-			x.send(id+"-other", chore{LateBy: time.Hour})
+			x.send(id, task{Labels: aurora, LateBy: time.Duration(100-i) * time.Hour})
+			x.send(id+"-early", task{Labels: aurora, LateBy: -time.Hour})
+			x.send(id+"-other", task{LateBy: time.Hour})
 			want = append(want, id)
 		}
 		backup := x.east.Backup()
@@ -135,7 +135,7 @@ func TestLateSubjectsOfAllSitesAreListedWorstFirstAndAnUnreachedSiteIsNamed(t *t
 		x.east.Kill(x.east.Server(1))
 		time.Sleep(3 * time.Second)
 		requireAll()
-		x.send(want[0], chore{Retire: true})
+		x.send(want[0], task{Retire: true})
 		x.east.Restore(backup)
 		x.client = x.east.Client()
 		time.Sleep(10 * time.Second)
@@ -161,13 +161,13 @@ func TestOneLabelTooManyRefusesOnlyItsOwnDecision(t *testing.T) {
 	inTerminals(t, nil, func(x *terminals) {
 		const id = "east/chore/a"
 		for i := range 16 {
-			x.send(id, chore{Labels: map[string]string{fmt.Sprint("l", i): "v"}})
+			x.send(id, task{Labels: map[string]string{fmt.Sprint("l", i): "v"}})
 		}
-		require.True(x, refusal.Is(x.try(id, chore{Labels: aurora}), refusal.TooLarge))
-		x.send("east/chore/b", chore{Tell: id, Message: &chore{Labels: aurora}})
+		require.True(x, refusal.Is(x.try(id, task{Labels: aurora}), refusal.TooLarge))
+		x.send("east/chore/b", task{Tell: id, Message: &task{Labels: aurora}})
 		time.Sleep(time.Second)
 		require.EqualValues(x, refusal.TooLarge, x.describe(id).Parked[0].Failure.Code)
-		x.send(id, chore{Labels: map[string]string{"l0": ""}})
+		x.send(id, task{Labels: map[string]string{"l0": ""}})
 		time.Sleep(time.Minute)
 		require.Equal(x, "aurora", x.describe(id).Labels["vessel"])
 	})
@@ -180,16 +180,16 @@ func TestLabelsAndMendingWaitForTheFinishOfAnUpgrade(t *testing.T) {
 			_, err := x.client.API().DiscardMessages(x.Context(), &tesselv1.DiscardMessagesRequest{Subject: id, To: typo, Through: 9, By: "kim", Reason: "a typo"})
 			return err
 		}
-		x.send(id, chore{Tell: typo, Message: new(chore)})
-		x.send(id, chore{Tell: "west/chore/busy", Message: &chore{Refuse: true}})
-		require.True(x, refusal.IsAwaitingFinish(x.try(id, chore{Labels: aurora})))
+		x.send(id, task{Tell: typo, Message: new(task)})
+		x.send(id, task{Tell: "west/chore/busy", Message: &task{Refuse: true}})
+		require.True(x, refusal.IsAwaitingFinish(x.try(id, task{Labels: aurora})))
 		require.True(x, refusal.IsAwaitingFinish(discard()))
-		x.send("west/chore/a", chore{Labels: aurora})
+		x.send("west/chore/a", task{Labels: aurora})
 		got, err := x.list(&tesselv1.ListSubjectsRequest{Labels: []string{"vessel=aurora"}, AllSites: true})
 		require.NoError(x, err)
 		require.Equal(x, []string{"west/chore/a"}, got)
 		x.east.Finish()
-		x.send(id, chore{Labels: aurora})
+		x.send(id, task{Labels: aurora})
 		require.NoError(x, discard())
 	})
 }
@@ -197,8 +197,8 @@ func TestLabelsAndMendingWaitForTheFinishOfAnUpgrade(t *testing.T) {
 func TestARefusedMessageShowsOnItsSenderThoughThatSiteWasDown(t *testing.T) {
 	inTerminals(t, nil, func(x *terminals) {
 		const id = "east/chore/a"
-		x.send(id, chore{Tell: "east/chore/busy", Message: &chore{Refuse: true}})
-		x.send(id, chore{Tell: "west/chore/busy", Message: &chore{Refuse: true}})
+		x.send(id, task{Tell: "east/chore/busy", Message: &task{Refuse: true}})
+		x.send(id, task{Tell: "west/chore/busy", Message: &task{Refuse: true}})
 		for west := x.west.Client(); ; time.Sleep(time.Millisecond) {
 			if d, _ := west.API().Describe(x.Context(), &tesselv1.DescribeRequest{Subject: "west/chore/busy"}); d.GetPosition() > 0 {
 				break
@@ -221,14 +221,14 @@ func TestARefusedMessageShowsOnItsSenderThoughThatSiteWasDown(t *testing.T) {
 
 func TestAKindDropsLateMessagesWhoeverRetiredItsSubject(t *testing.T) {
 	inTerminals(t, nil, func(x *terminals) {
-		x.send("east/chore/itself", chore{Retire: true})
-		x.send("east/chore/operator", chore{})
+		x.send("east/chore/itself", task{Retire: true})
+		x.send("east/chore/operator", task{})
 		_, err := x.client.Admin().RetireSubject(x.Context(), &tesselv1.RetireSubjectRequest{Subject: "east/chore/operator", By: "kim", Reason: "done"})
 		require.NoError(x, err)
 		x.east.Kill(x.east.Server(1))
 		time.Sleep(3 * time.Second)
 		for _, id := range []string{"east/chore/itself", "east/chore/operator"} {
-			x.send("west/chore/late", chore{Tell: id, Message: new(chore)})
+			x.send("west/chore/late", task{Tell: id, Message: new(task)})
 			time.Sleep(5 * time.Second)
 			require.Equal(x, []uint64{1, 0}, []uint64{x.describe(id).DroppedMessages, uint64(x.describe(id).ParkedCount)})
 		}
@@ -239,7 +239,7 @@ func TestADiscardedMessageIsNotSentToASiteThatWasRestored(t *testing.T) {
 	inTerminals(t, nil, func(x *terminals) {
 		const from, to = "east/chore/a", "west/chore/b"
 		tell := func(name string) {
-			x.send(from, chore{Tell: to, Message: &chore{Labels: map[string]string{name: "came"}}})
+			x.send(from, task{Tell: to, Message: &task{Labels: map[string]string{name: "came"}}})
 		}
 		backup, westward := x.west.Backup(), x.west.Servers()
 		tell("before")
@@ -294,7 +294,7 @@ func TestADiscardOutlastsAnAbandonment(t *testing.T) {
 		const from, to = "east/chore/a", "west/chore/b"
 		westward := x.west.Servers()
 		x.west.Kill(westward...)
-		x.send(from, chore{Tell: to, Message: &chore{Labels: map[string]string{"discarded": "came"}}})
+		x.send(from, task{Tell: to, Message: &task{Labels: map[string]string{"discarded": "came"}}})
 		_, err := x.client.API().DiscardMessages(x.Context(), &tesselv1.DiscardMessagesRequest{Subject: from, To: to, Through: 9, By: "kim", Reason: "too late"})
 		require.NoError(x, err)
 		time.Sleep(time.Second)
@@ -303,7 +303,7 @@ func TestADiscardOutlastsAnAbandonment(t *testing.T) {
 		_, err = abandon(x.T, x.east, true, x.east.Server(1), x.east.Server(2))
 		require.NoError(x, err)
 		x.west.Start(westward...)
-		x.send(from, chore{Tell: to, Message: &chore{Labels: map[string]string{"after": "came"}}})
+		x.send(from, task{Tell: to, Message: &task{Labels: map[string]string{"after": "came"}}})
 		time.Sleep(time.Minute)
 		require.Equal(x, map[string]string{"after": "came"}, x.describe(to).Labels)
 		require.Equal(x, "kim", x.describe(from).DiscardedMessages[0].By)

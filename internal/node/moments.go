@@ -15,12 +15,12 @@ import (
 func (n *lifetime) keepsMoments() bool { return n.maps.Map().Active() >= version.NotesOrigins }
 
 // labelMoments completes the moments of a delivery and of its receipt, or leaves them out for a site that would not know them.
-func (n *lifetime) labelMoments(parcels *pb.Parcels, guest *lifetime, shard uint32, done func(*pb.Result)) func(*pb.Result) {
-	if parcels.FromMoment == nil || !guest.keepsMoments() {
-		parcels.FromMoment = nil
+func (n *lifetime) labelMoments(outboxItems *pb.OutboxItems, guest *lifetime, shard uint32, done func(*pb.Result)) func(*pb.Result) {
+	if outboxItems.FromMoment == nil || !guest.keepsMoments() {
+		outboxItems.FromMoment = nil
 		return done
 	}
-	parcels.FromMoment.SiteId, parcels.FromMoment.Shard = n.maps.Map().GetSiteId(), subject.Shard(parcels.From, n.cfg.Shards)
+	outboxItems.FromMoment.SiteId, outboxItems.FromMoment.Shard = n.maps.Map().GetSiteId(), subject.Shard(outboxItems.From, n.cfg.Shards)
 	siteID := guest.maps.Map().GetSiteId()
 	return func(result *pb.Result) {
 		if theirs := result.GetDelivered().GetToMoment(); theirs != nil {

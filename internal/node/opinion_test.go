@@ -17,14 +17,14 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
-// forgetOnLeader leaves shard 0 with a leader that lacks what a command wrote, though all three trails are the same.
+// forgetOnLeader leaves shard 0 with a leader that lacks what a command wrote, though all three running checksums are the same.
 func forgetOnLeader(t *testing.T, s *nodetest.Site, written *pb.Command) (leader string) {
 	leader = s.AwaitHealth().Shards[0].Leader
 	all := s.Servers()
 	s.Kill(all...)
 	for _, name := range all {
 		if name != leader {
-			misleadIn(t, s, name, noTrail, written)
+			misleadIn(t, s, name, noRunningSum, written)
 		}
 	}
 	s.Start(all...)
@@ -123,8 +123,8 @@ func TestAFaultyFollowerHoldsUpNoGrantAndPlantsNoAnswer(t *testing.T) {
 		leader := s.AwaitHealth().Shards[0].Leader
 		faulty := slices.DeleteFunc(s.Servers(), func(name string) bool { return name == leader })[0]
 		s.Kill(faulty)
-		plantStray(t, s, faulty, noTrail)
-		misleadIn(t, s, faulty, noTrail, claimForms["by itself"](claimInShardZero("lift", "stray")))
+		plantStray(t, s, faulty, noRunningSum)
+		misleadIn(t, s, faulty, noRunningSum, claimForms["by itself"](claimInShardZero("lift", "stray")))
 		s.Start(faulty)
 		s.AwaitHealth()
 		require.True(t, isGranted(s, leader, shardtest.Claims(claimInShardZero("lift", "first"))))

@@ -141,11 +141,11 @@ func (rc *recovery) echoPendingAshore(h *head, again reecho) {
 }
 
 // echoOfDelivery is for a message that was on its way at the abandonment. Lost steps may have taken it, and its sender not have heard.
-func (rc *recovery) echoOfDelivery(q queue, front *pb.Parcels, parcel *pb.Parcel) Echo {
+func (rc *recovery) echoOfDelivery(q queue, front *pb.OutboxItems, outboxItem *pb.OutboxItem) Echo {
 	a := rc.abandonment()
-	// Another site may never date its parcels, so only those that come soon can count.
+	// Another site may never date its outbox items, so only those that come soon can count.
 	undated := a.GetUndated() && front.GetToForcings() > 0 && (!q.abroad() || rc.wallUnixMS < a.UnixMs+RestoreSlack.Milliseconds())
-	if parcel.WrittenUnixMs == 0 && !undated || parcel.WrittenUnixMs >= a.GetUnixMs() {
+	if outboxItem.WrittenUnixMs == 0 && !undated || outboxItem.WrittenUnixMs >= a.GetUnixMs() {
 		return Echo{}
 	}
 	return rc.echoOfAbandonment().echo

@@ -101,7 +101,7 @@ func TestAnAbandonmentMarksWhatARestoreDoes(t *testing.T) {
 		d := r.Query(st.Describe(job)).GetDescription()
 		require.Nil(t, d.Holder)
 		return []shard.Echo{
-			shard.EchoIn(d.Owes[0]), shard.EchoIn(d.Inbox[0]), shard.EchoIn(d.Parked[0].Item), shard.EchoIn(r.fronts()[0].Parcels[0]),
+			shard.EchoIn(d.Owes[0]), shard.EchoIn(d.Inbox[0]), shard.EchoIn(d.Parked[0].Item), shard.EchoIn(r.fronts()[0].OutboxItems[0]),
 			shard.EchoIn(r.commitment("failing")), shard.EchoIn(r.commitment("failed")), shard.EchoIn(d.Timers[0]),
 		}
 	}
@@ -132,7 +132,7 @@ func TestTheMarkingIsBoundedAndOutlastsCrashesAndASecondAbandonment(t *testing.T
 		require.Equal(t, want.UntilUnixMS, d.Timers[0].EchoUntilUnixMs)
 	}
 	for _, front := range r.fronts() {
-		require.Equal(t, want, shard.EchoIn(front.Parcels[0]))
+		require.Equal(t, want, shard.EchoIn(front.OutboxItems[0]))
 	}
 }
 
@@ -155,7 +155,7 @@ func keepStaleSteps(t *testing.T, format uint32, more ...*st.Change) {
 	})
 	require.EqualValues(t, barrierMS, r.okForcedAt(format, release).QuietMs, "it must start nothing")
 	require.Len(t, r.fronts(), 1, "the key stays used")
-	require.Equal(t, lostEcho, shard.EchoIn(r.fronts()[0].Parcels[0]))
+	require.Equal(t, lostEcho, shard.EchoIn(r.fronts()[0].OutboxItems[0]))
 	require.NotZero(t, r.image(job).Timers[0].EchoMs)
 
 	r.okForced(r.upload(&entry{Run: secondBoot, Begin: &tesselv1.Begin{Host: hostOf(secondBoot)}}))

@@ -56,7 +56,7 @@ func TestCallersShutOutNeitherEachOtherNorMessages(t *testing.T) {
 		require.Equal(t, want.all, all)
 		require.Zero(t, r.fillShare(100, size))
 		message := mail(other, 1, 1)
-		message.GetDeliver().Parcels[0].GetMessage().Data = make([]byte, size)
+		message.GetDeliver().OutboxItems[0].GetMessage().Data = make([]byte, size)
 		r.ok(message)
 	}
 }

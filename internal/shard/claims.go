@@ -20,17 +20,17 @@ type LoneClaim struct {
 }
 
 // loneClaim copies the names, which may point into a batch.
-func loneClaim(q queue, parcel *pb.Parcel) LoneClaim {
-	names, key, id := q.from+q.to+parcel.GetClaim(), len(q.from), len(q.from)+len(q.to)
-	return LoneClaim{names[:key], names[key:id], names[id:], parcel.Position, parcel.Index, parcel.Era}
+func loneClaim(q queue, outboxItem *pb.OutboxItem) LoneClaim {
+	names, key, id := q.from+q.to+outboxItem.GetClaim(), len(q.from), len(q.from)+len(q.to)
+	return LoneClaim{names[:key], names[key:id], names[id:], outboxItem.Position, outboxItem.Index, outboxItem.Era}
 }
 
 // Queue is the one that it waits in.
 func (c *LoneClaim) Queue() Queue { return Queue{From: c.From, Key: c.Key} }
 
 // Front is what to deliver to its key's shard.
-func (c *LoneClaim) Front() *pb.Parcels {
-	return &pb.Parcels{From: c.From, Destination: &pb.Parcels_Key{Key: c.Key}, Parcels: []*pb.Parcel{c.parcel()}}
+func (c *LoneClaim) Front() *pb.OutboxItems {
+	return &pb.OutboxItems{From: c.From, Destination: &pb.OutboxItems_Key{Key: c.Key}, OutboxItems: []*pb.OutboxItem{c.outboxItem()}}
 }
 
 // Granted is the answer to that, if the claim wins.
@@ -41,12 +41,12 @@ func (c *LoneClaim) Granted() *pb.Delivered {
 	}
 }
 
-func (c *LoneClaim) parcel() *pb.Parcel { return c.parcelIn(new(claimParts)) }
+func (c *LoneClaim) outboxItem() *pb.OutboxItem { return c.outboxItemIn(new(claimParts)) }
 
-func (c *LoneClaim) parcelIn(p *claimParts) *pb.Parcel {
-	p.parcel.Position, p.parcel.Index, p.parcel.Era = c.Position, c.Index, c.era
-	p.content.Claim, p.parcel.Content = c.Commitment, &p.content
-	return &p.parcel
+func (c *LoneClaim) outboxItemIn(p *claimParts) *pb.OutboxItem {
+	p.outboxItem.Position, p.outboxItem.Index, p.outboxItem.Era = c.Position, c.Index, c.era
+	p.content.Claim, p.outboxItem.Content = c.Commitment, &p.content
+	return &p.outboxItem
 }
 
 // More claims than these, in a shard or of one subject, are a backlog. It is left to the tables.
@@ -134,7 +134,7 @@ func (u *unwrittenClaims) remove(subject hashmap.Print, from, to int) {
 
 func (u *unwrittenClaims) write(claims ...unwrittenClaim) {
 	for _, c := range claims {
-		u.out.writeParcel(queue{c.From, toKey, c.Key}, nil, c.parcel(), true)
+		u.out.writeOutboxItem(queue{c.From, toKey, c.Key}, nil, c.outboxItem(), true)
 	}
 }
 
@@ -164,11 +164,11 @@ func (ob *outboxStore) ends(h *head, q queue) span {
 	return ends
 }
 
-// count takes 1 for a parcel that joins its queue, and -1 for one that leaves.
-func (ob *outboxStore) count(h *head, q queue, parcel *pb.Parcel, more int64) {
+// count takes 1 for an outbox item that joins its queue, and -1 for one that leaves.
+func (ob *outboxStore) count(h *head, q queue, outboxItem *pb.OutboxItem, more int64) {
 	h.OutboxItems += more
-	h.OutboxBytes += more * int64(parcel.SizeVT())
+	h.OutboxBytes += more * int64(outboxItem.SizeVT())
 	if q.kind == toKey {
-		ob.note(parcelTable, q.from, q.to, parcel.Position, uint64(parcel.Index), uint64(more))
+		ob.note(outboxItemTable, q.from, q.to, outboxItem.Position, uint64(outboxItem.Index), uint64(more))
 	}
 }

@@ -80,7 +80,7 @@ func replayThrice(t *testing.T, log transcript, random *rand.Rand) (held [3]int)
 			}
 			require.True(t, slices.EqualFunc(want, got, same), "batch %d: %v, not %v", i, got, want)
 			require.True(t, none.tables.digest == r.tables.digest, "batch %d: the rows differ", i)
-			require.True(t, none.machine.Trail() == r.machine.Trail(), "batch %d: the trails differ", i)
+			require.True(t, none.machine.RunningSum() == r.machine.RunningSum(), "batch %d: the trails differ", i)
 			for _, q := range asked {
 				if answer, fromMemory := r.ask(q); fromMemory {
 					held[n]++

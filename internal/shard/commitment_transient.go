@@ -18,13 +18,13 @@ const (
 	fewEntries = 8
 )
 
-// signpostEntries is how far an opening may lie beyond the signpost that leads a listing to it.
-const signpostEntries = 256
+// sparseEntryGap is how far an opening may lie beyond the sparse index entry that leads a listing to it.
+const sparseEntryGap = 256
 
 func isTransient(row *commitment.Record) bool { return row.GetFoldBefore() != 0 }
 
-// signpostKey sorts just before the row of an ordinal.
-func signpostKey(subject string, ordinal uint64) rowKey {
+// sparseEntryKey sorts just before the row of an ordinal.
+func sparseEntryKey(subject string, ordinal uint64) rowKey {
 	return openedTable.of(subject).number(ordinal - 1).tag(0)
 }
 
@@ -35,7 +35,7 @@ func taggedKey(tag commitment.SubjectTag) rowKey { return append(keyedTable.of("
 func (s *commitmentStore) classify(h *head, before, after *commitment.Record) {
 	c := after.Commitment
 	if before == nil {
-		s.signpost(h, after.Ordinal)
+		s.sparseEntry(h, after.Ordinal)
 		switch origin := h.originOf(c.Id); {
 		case origin == h.position:
 			after.FoldBefore = s.history.segments + foldSegments
@@ -64,19 +64,19 @@ func (s *commitmentStore) mayFold(row *commitment.Record, settledAt uint64) bool
 	return isTransient(row) && plainlyFulfilled(c) && (entries <= fewEntries || entries <= foldEntries && s.history.segments < row.FoldBefore)
 }
 
-// signpost lets listings and searches find the commitment that is being opened.
-func (s *commitmentStore) signpost(h *head, ordinal uint64) {
-	if h.Signpost == 0 {
+// sparseEntry lets listings and searches find the commitment that is being opened.
+func (s *commitmentStore) sparseEntry(h *head, ordinal uint64) {
+	if h.SparseEntry == 0 {
 		s.out.put(taggedKey(commitment.TagOf(h.subject)).last(h.subject), nil)
 	}
-	s.placeSignpost(h.subject, ordinal, h.position, &h.Signpost)
+	s.placeSparseEntry(h.subject, ordinal, h.position, &h.SparseEntry)
 }
 
-// placeSignpost writes one for an opening, unless the last is near enough.
-func (s *commitmentStore) placeSignpost(subject string, ordinal, position uint64, last *uint64) {
-	if *last == 0 || position >= *last+signpostEntries {
+// placeSparseEntry writes one for an opening, unless the last is near enough.
+func (s *commitmentStore) placeSparseEntry(subject string, ordinal, position uint64, last *uint64) {
+	if *last == 0 || position >= *last+sparseEntryGap {
 		*last = position
-		s.out.put(signpostKey(subject, ordinal), encodeNumber(position))
+		s.out.put(sparseEntryKey(subject, ordinal), encodeNumber(position))
 	}
 }
 

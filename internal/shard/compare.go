@@ -102,13 +102,13 @@ func (v *view) journalAfter(subject string) *pb.Stretch {
 	return &pb.Stretch{Subject: next[0], Through: head}
 }
 
-// Digest sums up the trail and a slice, and checks its entries against their chains. A slice with no
-// beginning asks for the trail alone. Replicas that have applied the same log give the same digest.
+// Digest sums up the running checksum and a slice, and checks its entries against their chains. A slice with no
+// beginning asks for the running checksum alone. Replicas that have applied the same log give the same digest.
 func Digest(tables Reader, slice *pb.Slice) (*pb.Digest, error) {
 	d := digester{sum: xxhash.New()}
 	err := guard(func() {
 		d.view = newView(tables)
-		if d.lookUp(trailTable.key()); slice.GetFrom() == nil {
+		if d.lookUp(runningSumTable.key()); slice.GetFrom() == nil {
 			return
 		}
 		sealed := d.sealedThrough() > 0
@@ -202,7 +202,7 @@ func (d *digester) lookUp(key rowKey) {
 }
 
 // reread adds nothing to the sum of a shard that has sealed, since its replicas differ in which entries are on their
-// tapes. A sound chain still shows that they agree, when their heads are compared.
+// entry logs. A sound chain still shows that they agree, when their heads are compared.
 func (d *digester) reread(stretch *pb.Stretch, sealed bool) {
 	head, _, err := d.tables.Head(stretch.Subject)
 	if must(err); head < stretch.Through {

@@ -188,7 +188,7 @@ func TestALookupGivesNoOtherSubjectsReceipt(t *testing.T) {
 	require.Nil(t, lookUp(other))
 }
 
-// A parcel has no validity, because its receiver never forgets what it took.
+// An outbox item has no validity, because its receiver never forgets what it took.
 func TestParcelsThatAreSentAgainAYearLaterChangeNothing(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA, keyed("c", "k")))

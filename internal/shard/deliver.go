@@ -8,12 +8,12 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
-func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
+func (m *Machine) deliver(front *pb.OutboxItems) *pb.Result {
 	q := queueOf(front)
-	asks := front.Gap && len(front.Parcels) == 0 && q.kind == toSubject && m.follows(journalsFillGaps)
+	asks := front.Gap && len(front.OutboxItems) == 0 && q.kind == toSubject && m.follows(journalsFillGaps)
 	refused := q.check()
 	if !asks {
-		refused = cmp.Or(refused, checkParcels(q, front.Parcels))
+		refused = cmp.Or(refused, checkOutboxItems(q, front.OutboxItems))
 	}
 	if refused != nil {
 		return refuse(refused)
@@ -34,7 +34,7 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	}
 	result := new(deliveryResult)
 	receipt := result.of(front)
-	taken := front.Parcels
+	taken := front.OutboxItems
 	if q.kind == toKey {
 		if !m.keys.canDecide(q, front) {
 			return nil
@@ -71,7 +71,7 @@ type deliveryResult struct {
 }
 
 // of copies what a receipt has of its delivery.
-func (r *deliveryResult) of(front *pb.Parcels) *pb.Delivered {
+func (r *deliveryResult) of(front *pb.OutboxItems) *pb.Delivered {
 	q, receipt := queueOf(front), &r.receipt
 	r.result.Delivered, receipt.ToEra = receipt, front.ToEra
 	if receipt.From, r.to.To = cloneBoth(q.from, q.to); q.kind == toKey {
@@ -85,18 +85,18 @@ func (r *deliveryResult) of(front *pb.Parcels) *pb.Delivered {
 	return receipt
 }
 
-func checkParcels(q queue, parcels []*pb.Parcel) (refused *tesselv1.Refusal) {
-	if len(parcels) == 0 {
-		return invalid("there are no parcels")
+func checkOutboxItems(q queue, outboxItems []*pb.OutboxItem) (refused *tesselv1.Refusal) {
+	if len(outboxItems) == 0 {
+		return invalid("there are no outbox items")
 	}
-	for i, parcel := range parcels {
-		switch message, previous := parcel.GetMessage(), parcels[max(i-1, 0)]; {
-		case i > 0 && cmp.Or(cmp.Compare(parcel.Position, previous.Position), cmp.Compare(parcel.Index, previous.Index)) <= 0:
-			return invalid("the parcels are out of order")
+	for i, outboxItem := range outboxItems {
+		switch message, previous := outboxItem.GetMessage(), outboxItems[max(i-1, 0)]; {
+		case i > 0 && cmp.Or(cmp.Compare(outboxItem.Position, previous.Position), cmp.Compare(outboxItem.Index, previous.Index)) <= 0:
+			return invalid("the outbox items are out of order")
 		case q.kind == toKey:
-			refused = cmp.Or(refused, checkCommitmentID(cmp.Or(parcel.GetClaim(), parcel.GetUnclaim())))
+			refused = cmp.Or(refused, checkCommitmentID(cmp.Or(outboxItem.GetClaim(), outboxItem.GetUnclaim())))
 		case message == nil:
-			return invalid("a parcel for a subject must hold a message")
+			return invalid("an outbox item for a subject must hold a message")
 		default:
 			refused = cmp.Or(refused, checkCommand(message.Command, message.Data))
 		}
@@ -105,11 +105,11 @@ func checkParcels(q queue, parcels []*pb.Parcel) (refused *tesselv1.Refusal) {
 }
 
 // takeMessages puts new messages in their receiver's inbox until it is full,
-// and says how many of the parcels it now has, or had.
-func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tesselv1.Refusal) {
+// and says how many of the outbox items it now has, or had.
+func (m *Machine) takeMessages(q queue, front *pb.OutboxItems) (count int, full *tesselv1.Refusal) {
 	h, to := m.head(q.to), m.receiverOf(q, front.FromCuts)
 	if m.follows(foundingsStandApart) {
-		founding := foundingOf(front.Parcels[0])
+		founding := foundingOf(front.OutboxItems[0])
 		forgetOtherRestores(to.marks, founding)
 		to.lost = ofFounding(to.lost, founding)
 	}
@@ -117,16 +117,16 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 		return 0, refused
 	}
 	before, in, dropped := h.LastSequence, intake{m: m, h: h, parked: h.Retired}, false
-	for _, parcel := range front.Parcels {
-		if lacks := to.lacks(parcel); lacks && h.Retired && m.dropsLate(h) {
-			to.take(parcel)
+	for _, outboxItem := range front.OutboxItems {
+		if lacks := to.lacks(outboxItem); lacks && h.Retired && m.dropsLate(h) {
+			to.take(outboxItem)
 			dropped = true
 		} else if lacks {
 			item, message := m.spare.posted.Message()
-			message.From, message.Position, message.Index = q.from, parcel.Position, parcel.Index
-			message.Command, message.Data = parcel.GetMessage().Command, parcel.GetMessage().Data
-			mayRepeat := to.mayRepeat(front, parcel)
-			if echo := m.recovery.echoOfParcel(parcel).Join(m.recovery.echoOfLoss(parcel)).Join(m.recovery.echoOfDelivery(q, front, parcel)); mayRepeat || parcel.LostSinceUnixMs != 0 || !m.endsOnArrival(h, parcel, echo) {
+			message.From, message.Position, message.Index = q.from, outboxItem.Position, outboxItem.Index
+			message.Command, message.Data = outboxItem.GetMessage().Command, outboxItem.GetMessage().Data
+			mayRepeat := to.mayRepeat(front, outboxItem)
+			if echo := m.recovery.echoOfOutboxItem(outboxItem).Join(m.recovery.echoOfLoss(outboxItem)).Join(m.recovery.echoOfDelivery(q, front, outboxItem)); mayRepeat || outboxItem.LostSinceUnixMs != 0 || !m.endsOnArrival(h, outboxItem, echo) {
 				item.EchoMs, item.EchoUntilUnixMs = echo.Fields()
 			}
 			if full = in.check(item); full != nil {
@@ -137,7 +137,7 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 			} else {
 				in.take(item)
 			}
-			to.take(parcel)
+			to.take(outboxItem)
 		}
 		count++
 	}

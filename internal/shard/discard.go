@@ -40,26 +40,26 @@ func (m *Machine) discardMessages(c *pb.DiscardMessages) *pb.Result {
 
 // discard returns nil if it finds nothing.
 func (ob *outboxStore) discard(h *head, q queue, req *tesselv1.DiscardMessagesRequest) (_ *tesselv1.DiscardedMessages, more bool) {
-	var parcels []*pb.Parcel
+	var outboxItems []*pb.OutboxItem
 	var next place
 	ends, room := ob.ends(h, q), discardAtOnce
 	if ends != nil {
-		ob.parcels(q, ends, func(parcel *pb.Parcel) bool {
-			if wanted := parcel.Position <= req.Through; !wanted || !gather(&room, &parcels, parcel) {
-				next, more = placeOf(parcel.Position, parcel.Index), wanted
+		ob.outboxItems(q, ends, func(outboxItem *pb.OutboxItem) bool {
+			if wanted := outboxItem.Position <= req.Through; !wanted || !gather(&room, &outboxItems, outboxItem) {
+				next, more = placeOf(outboxItem.Position, outboxItem.Index), wanted
 			}
 			return next == nil
 		})
 	}
-	if len(parcels) == 0 {
+	if len(outboxItems) == 0 {
 		return nil, false
 	}
-	first, last := parcels[0], parcels[len(parcels)-1]
+	first, last := outboxItems[0], outboxItems[len(outboxItems)-1]
 	discarded := &tesselv1.DiscardedMessages{
-		To: strings.Clone(q.to), Count: uint32(len(parcels)), FirstPosition: first.Position, LastPosition: last.Position,
+		To: strings.Clone(q.to), Count: uint32(len(outboxItems)), FirstPosition: first.Position, LastPosition: last.Position,
 		MayHaveArrived: ob.mayHaveSetOut(q, first), By: strings.Clone(req.By), Reason: strings.Clone(req.Reason),
 	}
-	ob.dropParcels(h, q, ends, parcels, next)
+	ob.dropOutboxItems(h, q, ends, outboxItems, next)
 	ob.applied.Outgoing = append(ob.applied.Outgoing, q.exported())
 	key := slices.Concat(q.discardsKey().number(req.Through), placeOf(first.Position, first.Index), placeOf(last.Position, last.Index))
 	if ob.write(key, discarded); !h.Retired {
@@ -75,9 +75,9 @@ func (d *draft) recordsItsDiscard() bool {
 	return taken != nil && bytes.Equal(pb.Encode(taken), pb.Encode(d.entry.Discarded))
 }
 
-// mayHaveSetOut goes by the record that a parcel for another site has before it leaves, unless that may have been lost.
-func (ob *outboxStore) mayHaveSetOut(q queue, parcel *pb.Parcel) bool {
-	return !q.abroad() || parcel.FirstSentIn != 0 || parcel.EchoMs != 0 || parcel.Era != ob.restored.GetEpochFloor() || parcel.Leaps != pb.Leaps(ob.term)
+// mayHaveSetOut goes by the record that an outbox item for another site has before it leaves, unless that may have been lost.
+func (ob *outboxStore) mayHaveSetOut(q queue, outboxItem *pb.OutboxItem) bool {
+	return !q.abroad() || outboxItem.FirstSentIn != 0 || outboxItem.EchoMs != 0 || outboxItem.Era != ob.restored.GetEpochFloor() || outboxItem.Leaps != pb.Leaps(ob.term)
 }
 
 // discardedBy gives a repeat the first answer. It returns nil for any other command.

@@ -31,7 +31,7 @@ type echoing interface {
 	GetEchoUntilUnixMs() int64
 }
 
-// EchoIn returns the echo of an entry, item, timer, commitment or parcel.
+// EchoIn returns the echo of an entry, item, timer, commitment or outbox item.
 func EchoIn(e echoing) Echo { return Echo{e.GetEchoMs(), e.GetEchoUntilUnixMs()} }
 
 // spentMS is the length of an echo for which the earlier site had no time, unless it chose shorter waits.
@@ -202,10 +202,10 @@ func EndedHarmless(c *tesselv1.Commitment, ruling *tesselv1.EchoEnding) *tesselv
 const rulingMomentMS = 10_000
 
 // endsOnArrival reports whether a ruling makes new work of a message. One that is sent again after a restore is in no loop.
-func (m *Machine) endsOnArrival(h *head, parcel *pb.Parcel, echo Echo) bool {
+func (m *Machine) endsOnArrival(h *head, outboxItem *pb.OutboxItem, echo Echo) bool {
 	since := m.wallUnixMS - h.rare().EchoEndedUnixMs
 	return h.rare().EchoEndedUnixMs != 0 && h.rare().EchoEndedIn == m.era() && 0 <= since && since < rulingMomentMS &&
-		echo.outlivedAt(h.rare().EchoEndedUnixMs) && !m.recovery.resent(parcel)
+		echo.outlivedAt(h.rare().EchoEndedUnixMs) && !m.recovery.resent(outboxItem)
 }
 
 // countEchoes says what a ruling would end, and what not. Inbox items come before it, so it meets what they leave behind.

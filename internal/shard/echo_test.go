@@ -133,7 +133,7 @@ func TestAnUndatedEchoDoesNotRunOutOnANewerHost(t *testing.T) {
 func TestAnOlderTractorsEchoLeavesItsSiteWithADate(t *testing.T) {
 	r := onOlderTractor(t, nil)
 	r.ok(r.step(job, &entry{EchoMs: ranOnMS, Messages: []*tesselv1.Message{{To: "north/job/a", Command: "do"}}}))
-	require.EqualValues(t, ranOnMS, r.fronts()[0].Parcels[0].EchoUntilUnixMs)
+	require.EqualValues(t, ranOnMS, r.fronts()[0].OutboxItems[0].EchoUntilUnixMs)
 }
 
 // polls is an echo's step that opens a harmless commitment.
@@ -208,7 +208,7 @@ func TestAnUndatedEchoHandsOnTheDateOfTheRestoreThatItCameFrom(t *testing.T) {
 	const later, wall = 5 * ranOnMS, 7 * ranOnMS
 	handsOn := func(r *rig) int64 {
 		r.apply(st.Batch(r.clock, wall, r.step(job, &entry{EchoMs: ranOnMS, Messages: []*tesselv1.Message{{To: "north/job/a", Command: "do"}}})))
-		return r.fronts()[0].Parcels[0].EchoUntilUnixMs
+		return r.fronts()[0].OutboxItems[0].EchoUntilUnixMs
 	}
 	t.Run("a later one", func(t *testing.T) {
 		r := newRig(t)

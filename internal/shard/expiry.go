@@ -165,7 +165,7 @@ func (m *Machine) saveBeginning(h *head, b *pb.Beginning, savedByUnixMS int64) {
 		m.write(epochEndKey(h.subject, end.Epoch), end)
 		row.Tractor = cmp.Or(m.run(end.Run).GetHost().GetName(), row.Tractor)
 	}
-	m.dropSignposts(h, row)
+	m.dropSparseEntries(h, row)
 	m.write(beginningKey(h.subject), row)
 	if b.Snapshot != nil && !h.Retired {
 		m.write(formsTable.key().last(h.subject), &pb.FormsRow{Forms: m.forms(h.subject).WithBeginning(b.Snapshot.Version)})
@@ -193,18 +193,18 @@ func (m *Machine) saveBeginning(h *head, b *pb.Beginning, savedByUnixMS int64) {
 	m.save(h)
 }
 
-// dropSignposts keeps the last that leads to an expired opening, from which a listing finds the later ones.
-func (m *Machine) dropSignposts(h *head, row *pb.BeginningRow) {
+// dropSparseEntries keeps the last that leads to an expired opening, from which a listing finds the later ones.
+func (m *Machine) dropSparseEntries(h *head, row *pb.BeginningRow) {
 	var passed []uint64
 	prefix := openedTable.of(h.subject)
-	m.scan(slices.Clone(prefix).number(row.Signpost), slices.Clone(prefix).number(row.Opened), func(key, _ []byte) bool {
-		if before, signpost := cutNumber(key[len(prefix):]); len(signpost) > 0 {
-			passed, row.Signpost = append(passed, before), before
+	m.scan(slices.Clone(prefix).number(row.SparseEntry), slices.Clone(prefix).number(row.Opened), func(key, _ []byte) bool {
+		if before, sparseEntry := cutNumber(key[len(prefix):]); len(sparseEntry) > 0 {
+			passed, row.SparseEntry = append(passed, before), before
 		}
 		return true
 	})
 	for _, before := range passed[:max(len(passed), 1)-1] {
-		m.remove(signpostKey(h.subject, before+1))
+		m.remove(sparseEntryKey(h.subject, before+1))
 	}
 }
 
@@ -216,8 +216,8 @@ func (v *view) ordinalAfter(h *head, ordinal, openings uint64) uint64 {
 	}
 	prefix := openedTable.of(h.subject)
 	v.scan(slices.Clone(prefix).number(ordinal+1), prefix.end(), func(key, id []byte) bool {
-		at, signpost := cutNumber(key[len(prefix):])
-		if at <= last && len(signpost) == 0 && commitment.OfRejectedStep(v.commitments.named(h.subject, string(id)).Commitment) {
+		at, sparseEntry := cutNumber(key[len(prefix):])
+		if at <= last && len(sparseEntry) == 0 && commitment.OfRejectedStep(v.commitments.named(h.subject, string(id)).Commitment) {
 			last++
 		}
 		return at <= last

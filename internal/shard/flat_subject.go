@@ -19,7 +19,7 @@ type subjectNumbers struct {
 	UnsettledItems, UnsettledBytes   int64
 	TimerItems, TimerBytes           int64
 	OutboxItems, OutboxBytes         int64
-	RejectedSteps, Signpost          uint64
+	RejectedSteps, SparseEntry       uint64
 	ParkedItems, ParkedBytes         int64
 	IndexedThrough, ExpiredThrough   uint64
 	Forcings, MarkedAt               uint64
@@ -142,7 +142,7 @@ func endOfField(data []byte, start int) int {
 	}
 }
 
-// appendTo appends the very bytes that the generated encoder would, since rows and trails are compared across releases.
+// appendTo appends the very bytes that the generated encoder would, since rows and running checksums are compared across releases.
 func (s *flatSubject) appendTo(row []byte) []byte {
 	if s.decoded || s.subjectFlags != s.flagsInTail {
 		s.encodeTail()

@@ -56,7 +56,7 @@ func (rc *recovery) noteCut(d *draft) {
 	if !rc.follows(forcingsResend) || rc.forcings <= h.Forcings {
 		return
 	}
-	cut := &pb.Parcel{Position: d.entry.Position, Era: rc.restored.GetEpochFloor(), Leaps: pb.Leaps(rc.term)}
+	cut := &pb.OutboxItem{Position: d.entry.Position, Era: rc.restored.GetEpochFloor(), Leaps: pb.Leaps(rc.term)}
 	// After a marking, what may be uploaded again is an echo, and all else is new.
 	cut.Resumed = d.byTractor && (d.entry.Begin == nil || d.rebooted != 0) && !rc.unmarked(h)
 	cut.SettlesSoundly = d.byTractor && rc.follows(staleStepsSettleSoundly)
@@ -69,42 +69,42 @@ func (rc *recovery) noteCut(d *draft) {
 func cutsKey(subject string) rowKey { return cutsTable.key().last(subject) }
 
 // cuts has the position of a journal's first entry after each forced recovery, with the era and leaps of then.
-func (v *view) cuts(subject string) []*pb.Parcel {
+func (v *view) cuts(subject string) []*pb.OutboxItem {
 	return read[pb.Marks](v, cutsKey(subject)).GetLast()
 }
 
 // forcingsBefore counts those that came before an entry, if its journal has had none since. Otherwise it is 0.
 func (v *view) forcingsBefore(h *head, position uint64) uint64 {
-	if h.Forcings == 0 || slices.ContainsFunc(v.cuts(h.subject), func(cut *pb.Parcel) bool { return cut.Position > position }) {
+	if h.Forcings == 0 || slices.ContainsFunc(v.cuts(h.subject), func(cut *pb.OutboxItem) bool { return cut.Position > position }) {
 		return 0
 	}
 	return h.Forcings
 }
 
-// cutBefore returns the cut that gave up the entry which sent a parcel, or nil.
-func cutBefore(parcel *pb.Parcel, cuts []*pb.Parcel) *pb.Parcel {
+// cutBefore returns the cut that gave up the entry which sent an outbox item, or nil.
+func cutBefore(outboxItem *pb.OutboxItem, cuts []*pb.OutboxItem) *pb.OutboxItem {
 	for _, cut := range cuts {
-		if parcel.Position >= cut.Position && cmp.Or(cmp.Compare(parcel.Era, cut.Era), cmp.Compare(parcel.Leaps, cut.Leaps)) < 0 {
+		if outboxItem.Position >= cut.Position && cmp.Or(cmp.Compare(outboxItem.Era, cut.Era), cmp.Compare(outboxItem.Leaps, cut.Leaps)) < 0 {
 			return cut
 		}
 	}
 	return nil
 }
 
-// mayRepeatLost reports whether a parcel may be one that came before, from a step that was given up.
-func (r *receiver) mayRepeatLost(parcel *pb.Parcel, cuts []*pb.Parcel) bool {
-	return slices.ContainsFunc(r.lost, func(last *pb.Parcel) bool {
+// mayRepeatLost reports whether an outbox item may be one that came before, from a step that was given up.
+func (r *receiver) mayRepeatLost(outboxItem *pb.OutboxItem, cuts []*pb.OutboxItem) bool {
+	return slices.ContainsFunc(r.lost, func(last *pb.OutboxItem) bool {
 		cut := cutBefore(last, cuts)
-		again := cut.Resumed && last.Era == parcel.Era && parcel.Position >= cut.Position && parcel.Position <= last.Position
-		return again || parcel.EchoMs > 0
+		again := cut.Resumed && last.Era == outboxItem.Era && outboxItem.Position >= cut.Position && outboxItem.Position <= last.Position
+		return again || outboxItem.EchoMs > 0
 	})
 }
 
 // echoOfLoss lasts until now, since no shard records when its lost history ended.
-func (rc *recovery) echoOfLoss(parcel *pb.Parcel) Echo {
-	if parcel.LostSinceUnixMs == 0 || !rc.follows(forcingsResend) {
+func (rc *recovery) echoOfLoss(outboxItem *pb.OutboxItem) Echo {
+	if outboxItem.LostSinceUnixMs == 0 || !rc.follows(forcingsResend) {
 		return Echo{}
 	}
-	until := max(rc.wallUnixMS, parcel.LostSinceUnixMs) + RestoreSlack.Milliseconds()
-	return Echo{uint64(until - parcel.LostSinceUnixMs), until}
+	until := max(rc.wallUnixMS, outboxItem.LostSinceUnixMs) + RestoreSlack.Milliseconds()
+	return Echo{uint64(until - outboxItem.LostSinceUnixMs), until}
 }

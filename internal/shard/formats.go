@@ -112,7 +112,7 @@ const (
 
 // Messages and timers.
 const (
-	// A queue's row has the place of its last parcel too.
+	// A queue's row has the place of its last outbox item too.
 	queuesKnowTheirEnd rule = 3
 	// A step that takes a message has more room in its outbox.
 	answersMayOverfill rule = 4
@@ -206,7 +206,7 @@ const (
 	restoresAreRemembered rule = 4
 	// An echo has a date and an index, and a ruling can end it.
 	echoesAreDated rule = 4
-	// Parcels go by their shards' forced recoveries, and are sent again after one.
+	// Outbox items go by their shards' forced recoveries, and are sent again after one.
 	forcingsResend rule = 4
 	// Work that is pending at an abandonment is an echo. Only this rule writes an AbandonedRow, so what goes by that row needs no other test.
 	abandonmentsEcho rule = 5
@@ -218,7 +218,7 @@ const (
 	staleStepsSettleSoundly rule = 6
 	// The request of a rejected stale step counts as first sent before the abandonment.
 	staleRequestsAreDated rule = 6
-	// An abandonment also cuts the unproven steps of format 4, and makes echoes of that format's undated parcels.
+	// An abandonment also cuts the unproven steps of format 4, and makes echoes of that format's undated outbox items.
 	abandonmentsCoverFormatFour rule = 6
 	// The keys that unproven steps gave up stay used.
 	unprovenStepsFreeNoKeys rule = 6
@@ -241,13 +241,13 @@ const (
 	// A segment is dated, and old ones may expire.
 	historyExpires rule = version.Expires
 	// A replica keeps a sum of all that it writes.
-	writesLeaveATrail rule = 4
+	writesLeaveARunningSum rule = 4
 	// No timer or retry fires in the batch of a comparison.
 	comparisonsFireNothing rule = 4
-	// The trail counts the changes to deferred rows, and not their writes.
+	// The running checksum counts the changes to deferred rows, and not their writes.
 	rowsAreWrittenBack rule = 5
 	// A row is stored with a checksum.
 	rowsHaveSums rule = 6
-	// The trail takes a subject by the hash that a step has anyway, and not by its row's key.
+	// The running checksum takes a subject by the hash that a step has anyway, and not by its row's key.
 	headsAreNotedByHash rule = 7
 )

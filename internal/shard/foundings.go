@@ -11,17 +11,17 @@ import (
 
 const foundingShift = 32
 
-func foundingOf(parcel *pb.Parcel) uint32 { return uint32(parcel.Leaps >> foundingShift) }
+func foundingOf(outboxItem *pb.OutboxItem) uint32 { return uint32(outboxItem.Leaps >> foundingShift) }
 
-func ofFounding(marks []*pb.Parcel, founding uint32) []*pb.Parcel {
-	return slices.DeleteFunc(marks, func(mark *pb.Parcel) bool { return foundingOf(mark) != founding })
+func ofFounding(marks []*pb.OutboxItem, founding uint32) []*pb.OutboxItem {
+	return slices.DeleteFunc(marks, func(mark *pb.OutboxItem) bool { return foundingOf(mark) != founding })
 }
 
 // NameFounding returns a delivery as another site is given it.
-func NameFounding(front *pb.Parcels, founding uint32) *pb.Parcels {
+func NameFounding(front *pb.OutboxItems, founding uint32) *pb.OutboxItems {
 	front = front.CloneVT()
-	for _, parcel := range slices.Concat(front.Parcels, front.FromCuts) {
-		parcel.Leaps |= uint64(founding) << foundingShift
+	for _, outboxItem := range slices.Concat(front.OutboxItems, front.FromCuts) {
+		outboxItem.Leaps |= uint64(founding) << foundingShift
 	}
 	for _, era := range front.FromEras {
 		era.Leaps |= uint64(founding) << foundingShift

@@ -15,7 +15,7 @@ type head struct {
 	tip
 	subject string
 	print   hashmap.Print
-	// hashed stands for the subject in the trail, which a print cannot since it differs between processes.
+	// hashed stands for the subject in the running checksum, which a print cannot since it differs between processes.
 	hashed subject.Hash
 	// saved is its listing when it was last saved, so that only changes are written.
 	saved listing

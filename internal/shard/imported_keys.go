@@ -28,8 +28,8 @@ func AsksForKeys(command []byte) bool {
 	}
 	decoded := new(pb.Command)
 	_ = decoded.UnmarshalVTUnsafe(command) // The machine refuses what is malformed.
-	for _, parcel := range decoded.GetDeliver().GetParcels() {
-		if parcel.GetClaim() != "" {
+	for _, outboxItem := range decoded.GetDeliver().GetOutboxItems() {
+		if outboxItem.GetClaim() != "" {
 			return true
 		}
 	}

@@ -25,35 +25,35 @@ type keyRegistry struct {
 }
 
 // canDecide requires every row that decideClaims may read.
-func (k *keyRegistry) canDecide(q queue, front *pb.Parcels) bool {
+func (k *keyRegistry) canDecide(q queue, front *pb.OutboxItems) bool {
 	can := k.require(keyRoom().owner(q.to))
 	if holder := front.Holder.GetOf(); front.Holder.GetGaveUp() {
 		can = k.require(keyRoom().denied(q.to, holder.Subject, holder.Commitment)) && can
 	}
-	for _, parcel := range front.Parcels {
-		can = k.require(keyRoom().denied(q.to, q.from, cmp.Or(parcel.GetClaim(), parcel.GetUnclaim()))) && can
+	for _, outboxItem := range front.OutboxItems {
+		can = k.require(keyRoom().denied(q.to, q.from, cmp.Or(outboxItem.GetClaim(), outboxItem.GetUnclaim()))) && can
 	}
 	return can
 }
 
-// decideClaims says how many parcels it has decided, and whose word the next one needs.
-func (k *keyRegistry) decideClaims(q queue, front *pb.Parcels) (verdicts []*tesselv1.KeyVerdict, count int, contested *pb.KeyHolder) {
+// decideClaims says how many outbox items it has decided, and whose word the next one needs.
+func (k *keyRegistry) decideClaims(q queue, front *pb.OutboxItems) (verdicts []*tesselv1.KeyVerdict, count int, contested *pb.KeyHolder) {
 	holder := front.Holder.GetOf()
 	if front.Holder.GetGaveUp() && (!k.follows(onlyHoldersGiveUp) || k.holds(q.to, holder.Subject, holder.Commitment)) {
 		k.unclaim(q.to, holder.Subject, holder.Commitment)
 	}
-	for i, parcel := range front.Parcels {
-		if parcel.GetClaim() == "" {
-			k.unclaim(q.to, q.from, parcel.GetUnclaim())
+	for i, outboxItem := range front.OutboxItems {
+		if outboxItem.GetClaim() == "" {
+			k.unclaim(q.to, q.from, outboxItem.GetUnclaim())
 			continue
 		}
-		verdict, unasked := k.claim(q.to, q.from, strings.Clone(parcel.GetClaim()), holder)
+		verdict, unasked := k.claim(q.to, q.from, strings.Clone(outboxItem.GetClaim()), holder)
 		if unasked != nil {
 			return verdicts, i, unasked
 		}
 		verdicts = append(verdicts, verdict)
 	}
-	return verdicts, len(front.Parcels), nil
+	return verdicts, len(front.OutboxItems), nil
 }
 
 // BatchesClaims reports whether a shard that follows these rules takes pb.Claims.

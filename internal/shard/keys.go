@@ -10,8 +10,8 @@ import (
 )
 
 type claimParts struct {
-	parcel  pb.Parcel
-	content pb.Parcel_Claim
+	outboxItem pb.OutboxItem
+	content    pb.OutboxItem_Claim
 }
 
 // draftClaim asks for a chosen key when its commitment opens, and gives it up when that frees it.
@@ -20,10 +20,10 @@ func (s *commitmentStore) draftClaim(d *draft, index int, change *tesselv1.Commi
 	case key == "":
 	case change.GetOpen() != nil:
 		p := d.claims.take()
-		p.content.Claim, p.parcel.Content = c.Id, &p.content
-		d.send(toKey, key, index, &p.parcel)
+		p.content.Claim, p.outboxItem.Content = c.Id, &p.content
+		d.send(toKey, key, index, &p.outboxItem)
 	case d.facts().FreesKey(c, change) && !s.heldForReport(d.head, c):
-		d.send(toKey, key, index, &pb.Parcel{Content: &pb.Parcel_Unclaim{Unclaim: c.Id}})
+		d.send(toKey, key, index, &pb.OutboxItem{Content: &pb.OutboxItem_Unclaim{Unclaim: c.Id}})
 	}
 }
 
@@ -36,7 +36,7 @@ func (ob *outboxStore) commitGrant(d *draft) {
 	}
 	q := queue{d.head.subject, toKey, e.after.Commitment.Promise.Key}
 	if c, found := ob.claims.take(d.head, q, d.granted); found {
-		ob.count(d.head, q, c.parcelIn(d.claims.take()), -1)
+		ob.count(d.head, q, c.outboxItemIn(d.claims.take()), -1)
 		return
 	}
 	ends := ob.ends(d.head, q)
@@ -44,7 +44,7 @@ func (ob *outboxStore) commitGrant(d *draft) {
 		return
 	}
 	if taken, next := ob.upTo(q, ends, ends.first()); taken[0].GetClaim() == d.granted {
-		ob.dropParcels(d.head, q, ends, taken, next)
+		ob.dropOutboxItems(d.head, q, ends, taken, next)
 	}
 }
 
@@ -56,8 +56,8 @@ func (ob *outboxStore) checkKeyIsDecided(h *head, c *tesselv1.Commitment) *tesse
 	}
 	waits, q := false, queue{h.subject, toKey, c.Promise.Key}
 	if ends := ob.ends(h, q); ends != nil {
-		ob.parcels(q, ends, func(parcel *pb.Parcel) bool {
-			waits = parcel.GetClaim() == c.Id
+		ob.outboxItems(q, ends, func(outboxItem *pb.OutboxItem) bool {
+			waits = outboxItem.GetClaim() == c.Id
 			return !waits
 		})
 	}
@@ -90,8 +90,8 @@ func (v *view) holderWord(h *head, holder *pb.KeyHolder) *pb.Answer {
 			return Refused(refusal.New(refusal.Unavailable, "the key's holder, commitment %s of %s, is being cancelled", c.Id, h.subject))
 		}
 	} else if ends, found := v.get(q.key(queueTable)); found {
-		v.parcels(q, ends, func(parcel *pb.Parcel) bool {
-			word.GaveUp = parcel.GetUnclaim() == holder.Commitment
+		v.outboxItems(q, ends, func(outboxItem *pb.OutboxItem) bool {
+			word.GaveUp = outboxItem.GetUnclaim() == holder.Commitment
 			return !word.GaveUp
 		})
 	}
@@ -111,8 +111,8 @@ func (v *view) cancelMayReach(h *head, c *tesselv1.Commitment) bool {
 	return false
 }
 
-// DeliverHere delivers parcels where one machine has every subject and key. It returns nil if they must wait.
-func DeliverHere(front *pb.Parcels, apply func(*pb.Command) *pb.Result, ask func(*pb.Query) *pb.Answer) *pb.Delivered {
+// DeliverHere delivers outbox items where one machine has every subject and key. It returns nil if they must wait.
+func DeliverHere(front *pb.OutboxItems, apply func(*pb.Command) *pb.Result, ask func(*pb.Query) *pb.Answer) *pb.Delivered {
 	result := apply(&pb.Command{Command: &pb.Command_Deliver{Deliver: front}})
 	if result.GetContested() == nil {
 		return result.GetDelivered()

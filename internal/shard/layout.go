@@ -11,13 +11,13 @@ import (
 type table byte
 
 const (
-	clockTable    table = 'T' // → the shard's clock, and from format 5 the wall clock of its last batch
-	outageTable   table = 'O' // → that clock at the last outage that no server timed
-	rulesTable    table = 'V' // → the newest format of batch that was applied, if above the first
-	trailTable    table = 'J' // → the sum of all writes since format 4
-	upgradedTable table = 'B' // →, if the shard had subjects before format 4; 'o' →, if an id may have a false origin
-	segmentTable  table = 'S' // → the number of the last sealed entry; and ordinal → Segment
-	restoreTable  table = 'F' // → the latest Restoration; 'a' → AbandonedRow; 'k' → the forcings after which keys were claimed again; 'l' → LossRow; 't' → the latest tenures; 'g' → the time up to which missing steps are given up
+	clockTable      table = 'T' // → the shard's clock, and from format 5 the wall clock of its last batch
+	outageTable     table = 'O' // → that clock at the last outage that no server timed
+	rulesTable      table = 'V' // → the newest format of batch that was applied, if above the first
+	runningSumTable table = 'J' // → the sum of all writes since format 4
+	upgradedTable   table = 'B' // →, if the shard had subjects before format 4; 'o' →, if an id may have a false origin
+	segmentTable    table = 'S' // → the number of the last sealed entry; and ordinal → Segment
+	restoreTable    table = 'F' // → the latest Restoration; 'a' → AbandonedRow; 'k' → the forcings after which keys were claimed again; 'l' → LossRow; 't' → the latest tenures; 'g' → the time up to which missing steps are given up
 
 	liveRunTable    table = 'L' // run → RunRow
 	endedRunTable   table = 'E' // run → RunRow
@@ -48,7 +48,7 @@ const (
 
 	commitmentTable table = 'c' // subject, id → CommitmentRow, if it is lasting
 	transientTable  table = '_' // subject, id → CommitmentRow, while it is transient and open
-	openedTable     table = 'o' // subject, ordinal → id, if it is lasting; and with a zero byte, a signpost → the position that opens the next ordinal
+	openedTable     table = 'o' // subject, ordinal → id, if it is lasting; and with a zero byte, a sparse index entry → the position that opens the next ordinal
 	unsettledTable  table = 'u' // subject, ordinal → id
 	shedTable       table = '[' // subject → ShedRow
 	sheddingTable   table = '`' // → SheddingRow; and the shard's clock at which it may be shed, subject, commitment id →
@@ -63,7 +63,7 @@ const (
 
 	inboxTable   table = 'i' // subject, sequence → InboxItem
 	waitingTable table = 'w' // subject, what an item is about → sequence
-	senderTable  table = 'f' // subject, sender → the last parcel taken, and its era and leaps unless those are 0
+	senderTable  table = 'f' // subject, sender → the last outbox item taken, and its era and leaps unless those are 0
 	marksTable   table = 'M' // subject, sender → Marks, if it is in another site or its steps were given up
 
 	bySenderTable    table = 'I' // subject, sender, sequence → the inbox item's size
@@ -75,17 +75,17 @@ const (
 	retryDueTable    table = 'A' // that clock, alarm, subject, sender or commitment id →
 	trialTable       table = 'y' // subject, input → Trial
 
-	queueTable  table = 'q' // subject, destination → the first parcel and the last
-	parcelTable table = 'x' // subject, destination, position, index → Parcel
+	queueTable      table = 'q' // subject, destination → the first outbox item and the last
+	outboxItemTable table = 'x' // subject, destination, position, index → OutboxItem
 
 	siteTable   table = 'U' // site → SiteRow
 	seenTable   table = '(' // another site, its shard → Moments
-	keptTable   table = 'X' // another site, number → Parcels that it has taken
+	keptTable   table = 'X' // another site, number → OutboxItems that it has taken
 	unkeptTable table = 'G' // subject, receiver → UnkeptRow
 	unreadTable table = 'Q' // another site, subject whose journal the search could not read →
 	cutsTable   table = 'l' // subject → Marks: where its journal went on after each forced recovery
 
-	unprovenTable table = 'h' // subject → Parcel: its first unproven entry, until the marking makes a cut of that; subject, id of a commitment that those cancelled →
+	unprovenTable table = 'h' // subject → OutboxItem: its first unproven entry, until the marking makes a cut of that; subject, id of a commitment that those cancelled →
 
 	archivedTable table = 'Z' // → how many of the first segments are in the archive; site id → 1, once that site has marked its archive; and the marks of a loss → 1
 
@@ -107,7 +107,7 @@ const (
 // Scanned reports whether every scan comes upon a key. Other rows are seldom put in order, so a scan that goes beyond their table may miss them.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, trailTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, transientTable, waitingTable, senderTable, marksTable, cutsTable, callerTable, parkedCountTable, generationTable, requestTable:
+	case clockTable, runningSumTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, transientTable, waitingTable, senderTable, marksTable, cutsTable, callerTable, parkedCountTable, generationTable, requestTable:
 		return false
 	default:
 		return true

@@ -121,10 +121,10 @@ func TestMalformedCommands(t *testing.T) {
 	raw := func(subject string, hash, entry []byte) *pb.Command {
 		return &pb.Command{Command: &pb.Command_Step{Step: &pb.Step{Subject: subject, PreviousHash: hash, Entry: entry}}}
 	}
-	front := func(parcels ...*pb.Parcel) *pb.Command {
-		return st.Deliver(&pb.Parcels{From: job, Destination: &pb.Parcels_To{To: other}, Parcels: parcels})
+	front := func(outboxItems ...*pb.OutboxItem) *pb.Command {
+		return st.Deliver(&pb.OutboxItems{From: job, Destination: &pb.OutboxItems_To{To: other}, OutboxItems: outboxItems})
 	}
-	message := &pb.Parcel{Position: 1, Content: &pb.Parcel_Message{Message: &tesselv1.Message{}}}
+	message := &pb.OutboxItem{Position: 1, Content: &pb.OutboxItem_Message{Message: &tesselv1.Message{}}}
 	for code, commands := range map[refusal.Code][]*pb.Command{
 		refusal.Invalid: {
 			{}, raw("", nil, nil), raw(job, hash[:5], nil), raw(job, hash, []byte{0xff}), raw(job, hash, nil),
@@ -145,7 +145,7 @@ func TestMalformedCommands(t *testing.T) {
 			st.Post(job, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: &tesselv1.Report{Commitment: "c"}}}),
 			st.Post(job, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: &tesselv1.Ruling{Commitment: "c"}}}),
 			st.Snapshot(job, nil), st.Fence(0, false), confirm(0, ""), st.Takeover(&pb.Takeover{}),
-			front(), front(&pb.Parcel{Position: 1}), front(message, message), st.Delivered(&pb.Delivered{From: job}),
+			front(), front(&pb.OutboxItem{Position: 1}), front(message, message), st.Delivered(&pb.Delivered{From: job}),
 		},
 		refusal.TooLarge: {
 			step(&entry{Events: []*tesselv1.Event{{Data: make([]byte, limits.EntryBytes)}}}),

@@ -82,7 +82,7 @@ func (l *commitmentPager) turnTo(owner string) {
 	l.expired = l.beginningOf(l.h).GetOpened()
 }
 
-// resume returns the key to go on from. The last page may have needed no place in the journal for rows that were shed since. This one then goes back to a signpost.
+// resume returns the key to go on from. The last page may have needed no place in the journal for rows that were shed since. This one then goes back to a sparse index entry.
 func (l *commitmentPager) resume(from rowKey, at changeAt) rowKey {
 	owner, ordinal := cutText(from[1:])
 	l.turnTo(owner)
@@ -91,7 +91,7 @@ func (l *commitmentPager) resume(from rowKey, at changeAt) rowKey {
 	}
 	l.listed, l.at = l.next, changeAt{}
 	l.scan(openedTable.of(owner), slices.Clone(from), func(key, _ []byte) bool {
-		if isSignpost(key) {
+		if isSparseEntry(key) {
 			from = append(from[:0], key...)
 		}
 		return true
@@ -158,7 +158,7 @@ func (l *commitmentPager) stopAt(key rowKey, unread *SealedError, progressed boo
 	return l.endBefore(key)
 }
 
-// follow takes a signpost.
+// follow takes a sparse index entry.
 func (l *commitmentPager) follow(ordinal, position uint64) bool {
 	if l.next, l.at = ordinal, (changeAt{}); l.wantsFolded() || l.wants(tesselv1.CommitmentState_OPEN) && l.h.UnsettledItems > 0 {
 		l.at.position = position
@@ -212,7 +212,7 @@ func (l *commitmentPager) addFolded(through uint64) bool {
 			l.at = changeAt{position: l.h.ExpiredThrough + 1}
 		}
 		from := l.at
-		f := folder{view: l.view, of: l.h, next: from, last: from.position + signpostEntries, left: int(min(through-l.next, limits.PageItems)) + 1, shed: l.shed}
+		f := folder{view: l.view, of: l.h, next: from, last: from.position + sparseEntryGap, left: int(min(through-l.next, limits.PageItems)) + 1, shed: l.shed}
 		unread := f.fold()
 		for _, one := range f.found {
 			if l.at = one.opening; !l.add(l.nextKey(), one.record) {

@@ -31,8 +31,8 @@ type Applied struct {
 	Results [][]*pb.Result
 	// Hashes is indexed alike. It has the hash of each step that was accepted.
 	Hashes [][]chain.Hash
-	// Trails has the trail after each batch.
-	Trails []uint64
+	// RunningSums has the running checksum after each batch.
+	RunningSums []uint64
 	// Appended lists the subjects whose journals grew, perhaps with repeats.
 	Appended []string
 	// Settled has the hashes of the ids of the commitments that were settled, perhaps with repeats.
@@ -89,7 +89,7 @@ func roomFor(batches []*pb.Batch) Applied {
 	}
 	lists := spareLists.Get().(*appliedLists)
 	lists.hashes = slices.Grow(lists.hashes[:0], commands)[:commands]
-	a := Applied{Results: make([][]*pb.Result, len(batches)), Hashes: make([][]chain.Hash, len(batches)), Trails: make([]uint64, len(batches))}
+	a := Applied{Results: make([][]*pb.Result, len(batches)), Hashes: make([][]chain.Hash, len(batches)), RunningSums: make([]uint64, len(batches))}
 	a.lists, a.Appended, a.Settled = lists, slices.Grow(lists.appended, commands), lists.settled
 	results, hashes := make([]*pb.Result, commands), lists.hashes
 	for i, batch := range batches {
@@ -166,7 +166,7 @@ func Open(tables Reader) (*Machine, error) {
 		m.loadReached()
 		m.loadTenure()
 		m.expiry = m.expiryRow()
-		m.loadTrail()
+		m.loadRunningSum()
 		m.loadArchived()
 		m.runs.loadRuns()
 		m.loadSegments()
@@ -228,22 +228,22 @@ func (m *Machine) ApplyDeferring(tables Tables, batches []*pb.Batch, cacheBytes 
 		m.history.excerpts, m.history.findings = nil, nil
 	}()
 	err := guard(func() {
-		clock, reached, sum, keys := m.clock, m.reachedUnixMS, m.trail.sum, m.history.keys
+		clock, reached, sum, keys := m.clock, m.reachedUnixMS, m.runningSum.sum, m.history.keys
 		m.applied = roomFor(batches)
 		for i, batch := range batches {
 			m.applyBatch(batch, m.applied.Results[i], m.applied.Hashes[i], cacheBytes)
-			m.applied.Trails[i] = m.trail.sum
+			m.applied.RunningSums[i] = m.runningSum.sum
 		}
-		// Replicas differ in how many batches they apply at once, so these writes leave no trail.
-		m.trail.follow(0)
+		// Replicas differ in how many batches they apply at once, so these writes leave no running checksum.
+		m.runningSum.follow(0)
 		if m.clock != clock || m.reachedUnixMS != reached {
 			m.saveClocks()
 		}
 		if m.history.keys != keys {
 			m.saveKeyGenerations()
 		}
-		if m.trail.sum != sum {
-			m.put(trailTable.key(), encodeNumber(m.trail.sum))
+		if m.runningSum.sum != sum {
+			m.put(runningSumTable.key(), encodeNumber(m.runningSum.sum))
 		}
 		m.alarms.tighten()
 	})
@@ -279,7 +279,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 	if !rowsAreWrittenBack.isIn(batch.GetFormat()) {
 		m.writeBack(Everything)
 	}
-	m.trail.follow(batch.GetFormat())
+	m.runningSum.follow(batch.GetFormat())
 	m.commitments.beginBatch(cacheBytes / 4)
 	earlierRules := m.rules
 	m.adoptRules(batch.GetFormat())

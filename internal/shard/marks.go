@@ -13,23 +13,23 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
-// A receiver tells a repeat by a mark: the last parcel that it took from the same sender. A sender that is restored, or
-// forced to go on, uses its positions again, so a mark also has the parcel's era and leaps. A site is restored as a whole,
+// A receiver tells a repeat by a mark: the last outbox item that it took from the same sender. A sender that is restored, or
+// forced to go on, uses its positions again, so a mark also has the outbox item's era and leaps. A site is restored as a whole,
 // so within one a single mark is enough. Another site's backups may come back in any order, and may hold steps that a
 // forced recovery gave up, so it has a mark for each era and count of leaps.
 
-// markOf is a parcel's mark as a row.
-func markOf(parcel *pb.Parcel) rowKey { return make(rowKey, 0, mostMarkBytes).mark(parcel) }
+// markOf is an outbox item's mark as a row.
+func markOf(outboxItem *pb.OutboxItem) rowKey { return make(rowKey, 0, mostMarkBytes).mark(outboxItem) }
 
 const mostMarkBytes = placeBytes + 2*numberBytes
 
-func (k rowKey) mark(parcel *pb.Parcel) rowKey {
-	mark := k.number(parcel.Position).number(uint64(parcel.Index))
-	if parcel.Era > 0 || parcel.Leaps > 0 {
-		mark = mark.number(parcel.Era)
+func (k rowKey) mark(outboxItem *pb.OutboxItem) rowKey {
+	mark := k.number(outboxItem.Position).number(uint64(outboxItem.Index))
+	if outboxItem.Era > 0 || outboxItem.Leaps > 0 {
+		mark = mark.number(outboxItem.Era)
 	}
-	if parcel.Leaps > 0 {
-		mark = mark.number(parcel.Leaps)
+	if outboxItem.Leaps > 0 {
+		mark = mark.number(outboxItem.Leaps)
 	}
 	return mark
 }
@@ -40,29 +40,29 @@ func laterMark(a, b rowKey) bool {
 	return cmp.Or(bytes.Compare(era(a), era(b)), bytes.Compare(a, b)) > 0
 }
 
-// bare is what a mark needs of a parcel.
-func bare(parcel *pb.Parcel) *pb.Parcel {
-	return &pb.Parcel{Position: parcel.Position, Index: parcel.Index, Era: parcel.Era, Leaps: parcel.Leaps}
+// bare is what a mark needs of an outbox item.
+func bare(outboxItem *pb.OutboxItem) *pb.OutboxItem {
+	return &pb.OutboxItem{Position: outboxItem.Position, Index: outboxItem.Index, Era: outboxItem.Era, Leaps: outboxItem.Leaps}
 }
 
-// sameStretch holds for parcels between which no position was used again.
-func sameStretch(a, b *pb.Parcel) bool { return a.Era == b.Era && a.Leaps == b.Leaps }
+// sameStretch holds for outbox items between which no position was used again.
+func sameStretch(a, b *pb.OutboxItem) bool { return a.Era == b.Era && a.Leaps == b.Leaps }
 
-// LastTaken returns the mark for a parcel's era and leaps, or nil.
-func LastTaken(marks *pb.Marks, parcel *pb.Parcel) *pb.Parcel {
-	if i := slices.IndexFunc(marks.Last, func(p *pb.Parcel) bool { return sameStretch(p, parcel) }); i >= 0 {
+// LastTaken returns the mark for an outbox item's era and leaps, or nil.
+func LastTaken(marks *pb.Marks, outboxItem *pb.OutboxItem) *pb.OutboxItem {
+	if i := slices.IndexFunc(marks.Last, func(p *pb.OutboxItem) bool { return sameStretch(p, outboxItem) }); i >= 0 {
 		return marks.Last[i]
 	}
 	return nil
 }
 
-// Lacks reports whether a receiver has yet to take a parcel.
-func Lacks(marks *pb.Marks, parcel *pb.Parcel) bool {
+// Lacks reports whether a receiver has yet to take an outbox item.
+func Lacks(marks *pb.Marks, outboxItem *pb.OutboxItem) bool {
 	if marks.Single {
-		return len(marks.Last) == 0 || laterMark(markOf(parcel), markOf(marks.Last[0]))
+		return len(marks.Last) == 0 || laterMark(markOf(outboxItem), markOf(marks.Last[0]))
 	}
-	last := LastTaken(marks, parcel)
-	return parcel.Era >= marks.OldestEra && (last == nil || laterMark(markOf(parcel), markOf(last)))
+	last := LastTaken(marks, outboxItem)
+	return outboxItem.Era >= marks.OldestEra && (last == nil || laterMark(markOf(outboxItem), markOf(last)))
 }
 
 // receiver is one queue's marks, while a delivery moves them.
@@ -73,11 +73,11 @@ type receiver struct {
 	room  [mostMarkBytes]byte
 	marks *pb.Marks
 	// lost has the marks from steps that forced recoveries gave up.
-	lost []*pb.Parcel
+	lost []*pb.OutboxItem
 }
 
 // receiverOf takes the cuts in the sender's journal. The receiver is good until the next.
-func (m *Machine) receiverOf(q queue, cuts []*pb.Parcel) *receiver {
+func (m *Machine) receiverOf(q queue, cuts []*pb.OutboxItem) *receiver {
 	r := &m.spare.receiver
 	*r = receiver{q: q}
 	abroad := q.abroad() && m.follows(marksGoByEra)
@@ -96,7 +96,7 @@ func (m *Machine) receiverOf(q queue, cuts []*pb.Parcel) *receiver {
 	if !abroad {
 		r.lost = read[pb.Marks](m.view, marksTable.of(q.to).last(q.from)).GetLast()
 	}
-	r.lost = slices.DeleteFunc(append(r.lost, r.shown().Last...), func(last *pb.Parcel) bool { return cutBefore(last, cuts) == nil })
+	r.lost = slices.DeleteFunc(append(r.lost, r.shown().Last...), func(last *pb.OutboxItem) bool { return cutBefore(last, cuts) == nil })
 	return r
 }
 
@@ -113,34 +113,34 @@ func marksFrom(mark rowKey) *pb.Marks {
 	if len(mark) == 0 {
 		return new(pb.Marks)
 	}
-	last := &pb.Parcel{Position: decodeNumber(mark), Index: uint32(decodeNumber(mark[numberBytes:]))}
+	last := &pb.OutboxItem{Position: decodeNumber(mark), Index: uint32(decodeNumber(mark[numberBytes:]))}
 	if len(mark) > placeBytes {
 		last.Era = decodeNumber(mark[placeBytes:])
 	}
 	if len(mark) > placeBytes+numberBytes {
 		last.Leaps = decodeNumber(mark[placeBytes+numberBytes:])
 	}
-	return &pb.Marks{Last: []*pb.Parcel{last}, FromFloor: last.Era, OldestEra: last.Era}
+	return &pb.Marks{Last: []*pb.OutboxItem{last}, FromFloor: last.Era, OldestEra: last.Era}
 }
 
-func (r *receiver) lacks(parcel *pb.Parcel) bool {
+func (r *receiver) lacks(outboxItem *pb.OutboxItem) bool {
 	if r.marks != nil {
-		return Lacks(r.marks, parcel)
+		return Lacks(r.marks, outboxItem)
 	}
-	return laterMark(markOf(parcel), r.mark)
+	return laterMark(markOf(outboxItem), r.mark)
 }
 
-func (r *receiver) take(parcel *pb.Parcel) {
+func (r *receiver) take(outboxItem *pb.OutboxItem) {
 	if r.marks == nil {
-		r.mark = rowKey(r.room[:0]).mark(parcel)
+		r.mark = rowKey(r.room[:0]).mark(outboxItem)
 		return
 	}
-	mark := bare(parcel)
-	mark.EchoMs = cmp.Or(LastTaken(r.marks, parcel).GetEchoMs(), parcel.EchoMs) // It says whether the stretch had an echo.
-	r.marks.Last = append(slices.DeleteFunc(r.marks.Last, func(p *pb.Parcel) bool { return sameStretch(p, parcel) }), mark)
+	mark := bare(outboxItem)
+	mark.EchoMs = cmp.Or(LastTaken(r.marks, outboxItem).GetEchoMs(), outboxItem.EchoMs) // It says whether the stretch had an echo.
+	r.marks.Last = append(slices.DeleteFunc(r.marks.Last, func(p *pb.OutboxItem) bool { return sameStretch(p, outboxItem) }), mark)
 }
 
-func (m *Machine) saveMarks(r *receiver, front *pb.Parcels) {
+func (m *Machine) saveMarks(r *receiver, front *pb.OutboxItems) {
 	if r.marks == nil {
 		m.put(senderTable.of(r.q.to).last(r.q.from), r.mark)
 		if len(r.lost) > 0 { // The single mark moves on from them.
@@ -153,7 +153,7 @@ func (m *Machine) saveMarks(r *receiver, front *pb.Parcels) {
 }
 
 // shutsOut refuses a survivor of a site that has been restored since.
-func (r *receiver) shutsOut(front *pb.Parcels) *tesselv1.Refusal {
+func (r *receiver) shutsOut(front *pb.OutboxItems) *tesselv1.Refusal {
 	if front.FromFloor < r.marks.GetFromFloor() {
 		return wrongState("%s has had messages from a later restore of the sender's site, in era %d", r.q.to, r.marks.GetFromFloor())
 	}
@@ -163,23 +163,23 @@ func (r *receiver) shutsOut(front *pb.Parcels) *tesselv1.Refusal {
 // mayRepeat holds for an echo from a sender whose earlier site sent this receiver something that the backup lacks.
 // The echo may be that message again. Nothing can tell, since the sender may have handled its work in another order.
 // It holds the other way round too: a message that waited in the backup may have come already, as an echo from an older backup.
-func (r *receiver) mayRepeat(front *pb.Parcels, parcel *pb.Parcel) bool {
-	if r.mayRepeatLost(parcel, front.FromCuts) {
+func (r *receiver) mayRepeat(front *pb.OutboxItems, outboxItem *pb.OutboxItem) bool {
+	if r.mayRepeatLost(outboxItem, front.FromCuts) {
 		return true
 	}
-	return front.FromFloor > 0 && slices.ContainsFunc(r.marks.GetLast(), func(last *pb.Parcel) bool {
-		eitherEchoes := parcel.EchoMs > 0 && last.Era != parcel.Era || last.EchoMs > 0 && last.Era > parcel.Era
+	return front.FromFloor > 0 && slices.ContainsFunc(r.marks.GetLast(), func(last *pb.OutboxItem) bool {
+		eitherEchoes := outboxItem.EchoMs > 0 && last.Era != outboxItem.Era || last.EchoMs > 0 && last.Era > outboxItem.Era
 		return eitherEchoes && !inJournal(last, front.FromEras)
 	})
 }
 
-// inJournal reports whether the entry that sent a parcel is in a journal whose eras began so.
-func inJournal(parcel *pb.Parcel, eras []*pb.EraStart) bool {
-	i := slices.IndexFunc(eras, func(e *pb.EraStart) bool { return e.Floor == parcel.Era })
-	if i < 0 && parcel.Era != 0 {
+// inJournal reports whether the entry that sent an outbox item is in a journal whose eras began so.
+func inJournal(outboxItem *pb.OutboxItem, eras []*pb.EraStart) bool {
+	i := slices.IndexFunc(eras, func(e *pb.EraStart) bool { return e.Floor == outboxItem.Era })
+	if i < 0 && outboxItem.Era != 0 {
 		return false
 	}
-	return i+1 == len(eras) || parcel.Position <= eras[i+1].After && parcel.Leaps <= eras[i+1].Leaps
+	return i+1 == len(eras) || outboxItem.Position <= eras[i+1].After && outboxItem.Leaps <= eras[i+1].Leaps
 }
 
 var errMayRepeat = refusal.New(refusal.MayRepeat,

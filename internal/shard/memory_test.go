@@ -15,12 +15,12 @@ type memory struct {
 	keys     []string
 	rows     map[string][]byte
 	journals map[string][]shard.Link
-	// digest changes whenever the content does. It leaves out the shard's clock and trail.
+	// digest changes whenever the content does. It leaves out the shard's clock and running checksum.
 	digest        uint64
 	reads, writes int
 }
 
-const clockKey, trailKey = "T", "J"
+const clockKey, runningSumKey = "T", "J"
 
 var digestSeed = maphash.MakeSeed()
 
@@ -29,7 +29,7 @@ func newMemory() *memory {
 }
 
 func (m *memory) toggle(key string) {
-	if value, found := m.rows[key]; found && key != clockKey && key != trailKey {
+	if value, found := m.rows[key]; found && key != clockKey && key != runningSumKey {
 		m.digest ^= maphash.String(digestSeed, key+"="+string(shard.StoredValue(key, value)))
 	}
 }
@@ -65,7 +65,7 @@ func (m *memory) Scan(from, to []byte, visit func(key, value []byte) bool) error
 }
 
 func (m *memory) Put(key, value []byte) {
-	if string(key) != trailKey { // It is written once for many commands.
+	if string(key) != runningSumKey { // It is written once for many commands.
 		m.writes++
 	}
 	if i, found := slices.BinarySearch(m.keys, string(key)); !found {

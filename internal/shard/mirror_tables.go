@@ -34,7 +34,7 @@ func (t *mirrorTables) Scan(from, to []byte, visit func(key, value []byte) bool)
 
 func (t *mirrorTables) Put(key, value []byte) {
 	switch table(key[0]) {
-	case requestTable, callerTable, parkedTable, parkedCountTable, retryTable, retryDueTable, queueTable, parcelTable, keyedTable, presenceTable, echoTable, byLabelTable, byDueTable, untoldTable:
+	case requestTable, callerTable, parkedTable, parkedCountTable, retryTable, retryDueTable, queueTable, outboxItemTable, keyedTable, presenceTable, echoTable, byLabelTable, byDueTable, untoldTable:
 		return
 	}
 	if i, found := t.find(key); found {

@@ -29,7 +29,7 @@ type queue struct {
 	to   string
 }
 
-// addressed is a Parcels or a Delivered.
+// addressed is an Outbox items or a Delivered.
 type addressed interface {
 	GetFrom() string
 	GetTo() string
@@ -65,18 +65,20 @@ func (k rowKey) queue(t table, q queue) rowKey {
 	return k.tag(byte(t)).text(q.from).tag(q.kind).text(q.to)
 }
 
-func (q queue) parcelKey(at place) rowKey { return keyRoom().parcel(q, at) }
+func (q queue) outboxItemKey(at place) rowKey { return keyRoom().outboxItem(q, at) }
 
-func (k rowKey) parcel(q queue, at place) rowKey { return append(k.queue(parcelTable, q), at...) }
+func (k rowKey) outboxItem(q queue, at place) rowKey {
+	return append(k.queue(outboxItemTable, q), at...)
+}
 
-// place is where a parcel stands in its sender's journal. Places sort as bytes.
+// place is where an outbox item stands in its sender's journal. Places sort as bytes.
 type place = rowKey
 
 func placeOf(position uint64, index uint32) place {
 	return make(place, 0, 2*placeBytes).number(position).number(uint64(index))
 }
 
-// span is a queue's row: the place of its first parcel, and then that of its last. The last may be left out, and before format 3 always was.
+// span is a queue's row: the place of its first outbox item, and then that of its last. The last may be left out, and before format 3 always was.
 type span []byte
 
 const placeBytes = 2 * numberBytes
@@ -85,13 +87,13 @@ func (s span) first() place { return place(s[:placeBytes:placeBytes]) }
 func (s span) last() place  { return place(s[placeBytes:]) }
 
 type outgoing struct {
-	queue  queue
-	parcel *pb.Parcel
+	queue      queue
+	outboxItem *pb.OutboxItem
 }
 
-func (d *draft) send(kind byte, to string, index int, parcel *pb.Parcel) {
-	parcel.Position, parcel.Index = d.entry.Position, uint32(index)
-	d.parcels = append(d.parcels, outgoing{queue{d.head.subject, kind, to}, parcel})
+func (d *draft) send(kind byte, to string, index int, outboxItem *pb.OutboxItem) {
+	outboxItem.Position, outboxItem.Index = d.entry.Position, uint32(index)
+	d.outboxItems = append(d.outboxItems, outgoing{queue{d.head.subject, kind, to}, outboxItem})
 }
 
 // outboxStore keeps the messages and claims that are on their way, and those that another site may need again.
@@ -103,15 +105,15 @@ type outboxStore struct {
 }
 
 type sentParts struct {
-	parcel  pb.Parcel
-	content pb.Parcel_Message
+	outboxItem pb.OutboxItem
+	content    pb.OutboxItem_Message
 }
 
 func (ob *outboxStore) draftMessages(d *draft) {
 	for i, message := range d.entry.Messages {
 		p := ob.spare.sent.take()
-		p.content.Message, p.parcel.Content, p.parcel.EchoMs, p.parcel.EchoUntilUnixMs = message, &p.content, d.entry.EchoMs, ob.echoDate(d)
-		d.send(toSubject, message.To, i, &p.parcel)
+		p.content.Message, p.outboxItem.Content, p.outboxItem.EchoMs, p.outboxItem.EchoUntilUnixMs = message, &p.content, d.entry.EchoMs, ob.echoDate(d)
+		d.send(toSubject, message.To, i, &p.outboxItem)
 	}
 }
 
@@ -126,11 +128,11 @@ func (ob *outboxStore) checkOutboxRoom(d *draft) *tesselv1.Refusal {
 
 func (d *draft) outboxOverflow(answering bool) *tesselv1.Refusal {
 	var growth usage
-	for _, out := range d.parcels {
+	for _, out := range d.outboxItems {
 		// There is at most one unclaim for each claim, and a cancellation must not wait.
-		if out.parcel.GetUnclaim() == "" {
+		if out.outboxItem.GetUnclaim() == "" {
 			growth.items++
-			growth.bytes += int64(out.parcel.SizeVT())
+			growth.bytes += int64(out.outboxItem.SizeVT())
 		}
 	}
 	limit := usage{limits.OutboxItems, limits.OutboxBytes}
@@ -140,27 +142,27 @@ func (d *draft) outboxOverflow(answering bool) *tesselv1.Refusal {
 	return checkRoom("undelivered messages and claims", usage{d.head.OutboxItems, d.head.OutboxBytes}, growth, limit)
 }
 
-func (ob *outboxStore) commitParcels(d *draft) {
-	for _, out := range d.parcels {
-		if out.parcel.Era = ob.restored.GetEpochFloor(); ob.follows(forcingsResend) && out.queue.kind == toSubject {
-			out.parcel.Leaps = pb.Leaps(ob.term)
+func (ob *outboxStore) commitOutboxItems(d *draft) {
+	for _, out := range d.outboxItems {
+		if out.outboxItem.Era = ob.restored.GetEpochFloor(); ob.follows(forcingsResend) && out.queue.kind == toSubject {
+			out.outboxItem.Leaps = pb.Leaps(ob.term)
 		}
 		if out.queue.kind == toSubject && ob.follows(abandonmentsEcho) {
-			out.parcel.WrittenUnixMs = ob.reachedUnixMS
+			out.outboxItem.WrittenUnixMs = ob.reachedUnixMS
 		}
 		if out.queue.abroad() {
-			d.head.rare().Leaps = out.parcel.Leaps
+			d.head.rare().Leaps = out.outboxItem.Leaps
 		}
-		ob.extendQueue(d.head, out.queue, out.parcel)
-		ob.count(d.head, out.queue, out.parcel, 1)
+		ob.extendQueue(d.head, out.queue, out.outboxItem)
+		ob.count(d.head, out.queue, out.outboxItem, 1)
 	}
 }
 
-func (ob *outboxStore) extendQueue(h *head, q queue, parcel *pb.Parcel) {
+func (ob *outboxStore) extendQueue(h *head, q queue, outboxItem *pb.OutboxItem) {
 	ends := ob.ends(h, q)
 	switch {
-	case ends == nil && parcel.GetClaim() != "":
-		claim := loneClaim(q, parcel)
+	case ends == nil && outboxItem.GetClaim() != "":
+		claim := loneClaim(q, outboxItem)
 		if ob.applied.Claims = append(ob.applied.Claims, claim); ob.defers() {
 			ob.claims.add(h, claim)
 			return
@@ -168,42 +170,42 @@ func (ob *outboxStore) extendQueue(h *head, q queue, parcel *pb.Parcel) {
 	case ends == nil || q.kind == toKey:
 		ob.applied.Outgoing = append(ob.applied.Outgoing, q.exported())
 	}
-	ob.writeParcel(q, ends, parcel, ob.follows(queuesKnowTheirEnd))
+	ob.writeOutboxItem(q, ends, outboxItem, ob.follows(queuesKnowTheirEnd))
 }
 
-// writeParcel puts a parcel at the end of a queue, whose ends are nil if it is empty.
-func (w *rowWriter) writeParcel(q queue, ends span, parcel *pb.Parcel, withEnd bool) {
-	at := placeOf(parcel.Position, parcel.Index)
+// writeOutboxItem puts an outbox item at the end of a queue, whose ends are nil if it is empty.
+func (w *rowWriter) writeOutboxItem(q queue, ends span, outboxItem *pb.OutboxItem, withEnd bool) {
+	at := placeOf(outboxItem.Position, outboxItem.Index)
 	last := at
 	if !withEnd {
 		last = nil
 	}
 	if ends == nil {
-		w.insert(q.parcelKey(at), w.encode(parcel))
+		w.insert(q.outboxItemKey(at), w.encode(outboxItem))
 		w.insert(q.key(queueTable), append(at, last...))
 	} else {
-		w.write(q.parcelKey(at), parcel)
+		w.write(q.outboxItemKey(at), outboxItem)
 		w.put(q.key(queueTable), slices.Concat(ends.first(), last))
 	}
 }
 
-// parcels visits a queue from its first parcel. Most queues hold one, which needs no scan.
-func (v *view) parcels(q queue, ends span, visit func(*pb.Parcel) bool) {
+// outboxItems visits a queue from its first outbox item. Most queues hold one, which needs no scan.
+func (v *view) outboxItems(q queue, ends span, visit func(*pb.OutboxItem) bool) {
 	if bytes.Equal(ends.first(), ends.last()) {
-		visit(read[pb.Parcel](v, q.parcelKey(ends.first())))
+		visit(read[pb.OutboxItem](v, q.outboxItemKey(ends.first())))
 		return
 	}
-	v.scan(q.parcelKey(ends.first()), q.key(parcelTable).end(), func(_, value []byte) bool { return visit(decode[pb.Parcel](value)) })
+	v.scan(q.outboxItemKey(ends.first()), q.key(outboxItemTable).end(), func(_, value []byte) bool { return visit(decode[pb.OutboxItem](value)) })
 }
 
-// upTo returns a queue's parcels as far as last, and the place of the one after them, if there is one.
-func (v *view) upTo(q queue, ends span, last place) (taken []*pb.Parcel, next place) {
-	v.parcels(q, ends, func(parcel *pb.Parcel) bool {
-		if at := placeOf(parcel.Position, parcel.Index); bytes.Compare(at, last) > 0 {
+// upTo returns a queue's outbox items as far as last, and the place of the one after them, if there is one.
+func (v *view) upTo(q queue, ends span, last place) (taken []*pb.OutboxItem, next place) {
+	v.outboxItems(q, ends, func(outboxItem *pb.OutboxItem) bool {
+		if at := placeOf(outboxItem.Position, outboxItem.Index); bytes.Compare(at, last) > 0 {
 			next = at
 			return false
 		}
-		taken = append(taken, parcel)
+		taken = append(taken, outboxItem)
 		return true
 	})
 	return taken, next
@@ -212,7 +214,7 @@ func (v *view) upTo(q queue, ends span, last place) (taken []*pb.Parcel, next pl
 // Outgoing returns the front of each queue that is not empty, for at most limit
 // queues after the given one, or from the first if that is nil. It stops early
 // once they are large, so only an empty list means that there are no more.
-func Outgoing(tables Reader, after *pb.Parcels, limit int) (fronts []*pb.Parcels, err error) {
+func Outgoing(tables Reader, after *pb.OutboxItems, limit int) (fronts []*pb.OutboxItems, err error) {
 	from := queueTable.key()
 	if after != nil {
 		from = queueOf(after).key(queueTable).next()
@@ -231,10 +233,10 @@ func Outgoing(tables Reader, after *pb.Parcels, limit int) (fronts []*pb.Parcels
 	return fronts, err
 }
 
-func (v *view) front(q queue, ends span) *pb.Parcels {
-	front := &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}}
+func (v *view) front(q queue, ends span) *pb.OutboxItems {
+	front := &pb.OutboxItems{From: q.from, Destination: &pb.OutboxItems_To{To: q.to}}
 	if q.kind == toKey {
-		front.Destination = &pb.Parcels_Key{Key: q.to}
+		front.Destination = &pb.OutboxItems_Key{Key: q.to}
 	} else {
 		front = v.envelope(q)
 	}
@@ -242,19 +244,19 @@ func (v *view) front(q queue, ends span) *pb.Parcels {
 		front.FromMoment = v.moment()
 	}
 	room := page{items: frontItems, bytes: frontBytes}
-	v.parcels(q, ends, func(parcel *pb.Parcel) bool {
+	v.outboxItems(q, ends, func(outboxItem *pb.OutboxItem) bool {
 		if front.GetToForcings() == 0 {
-			parcel.WrittenUnixMs = 0
+			outboxItem.WrittenUnixMs = 0
 		}
-		return gather(&room, &front.Parcels, parcel)
+		return gather(&room, &front.OutboxItems, outboxItem)
 	})
-	if q.kind == toSubject && slices.ContainsFunc(front.Parcels, func(p *pb.Parcel) bool { return p.Era > 0 || p.Leaps > 0 }) {
-		front.FromCuts = v.cuts(q.from) // No other parcel follows a cut.
+	if q.kind == toSubject && slices.ContainsFunc(front.OutboxItems, func(p *pb.OutboxItem) bool { return p.Era > 0 || p.Leaps > 0 }) {
+		front.FromCuts = v.cuts(q.from) // No other outbox item follows a cut.
 	}
 	return front
 }
 
-// delivered takes parcels off their queue. A verdict is posted as its claim
+// delivered takes outbox items off their queue. A verdict is posted as its claim
 // leaves, so it is posted once.
 func (ob *outboxStore) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	q, last := queueOf(d), placeOf(d.Position, d.Index)
@@ -267,11 +269,11 @@ func (ob *outboxStore) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	}
 	h := ob.head(q.from)
 	ends := ob.ends(h, q)
-	parcel := borrowRow(&ob.rowReader, q.parcelKey(last), &ob.spare.parcel)
-	if parcel == nil || isStale(d, site) {
+	outboxItem := borrowRow(&ob.rowReader, q.outboxItemKey(last), &ob.spare.outboxItem)
+	if outboxItem == nil || isStale(d, site) {
 		return nil
 	}
-	taken, next := append(ob.spare.lone[:0], parcel), place(nil)
+	taken, next := append(ob.spare.lone[:0], outboxItem), place(nil)
 	if !bytes.Equal(ends.first(), ends.last()) {
 		taken, next = ob.upTo(q, ends, last)
 	}
@@ -279,7 +281,7 @@ func (ob *outboxStore) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	if refused != nil {
 		return refused
 	}
-	ob.dropParcels(h, q, ends, taken, next)
+	ob.dropOutboxItems(h, q, ends, taken, next)
 	if d.ToEra != 0 {
 		ob.keepDelivery(q, taken)
 		ob.noteSeen(SiteOf(q.to), d.ToMoment)
@@ -295,10 +297,10 @@ func (ob *outboxStore) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	return nil
 }
 
-// verdictsOn picks the verdict on each claim among some parcels.
-func verdictsOn(parcels []*pb.Parcel, given []*tesselv1.KeyVerdict) (verdicts []*tesselv1.KeyVerdict, _ *tesselv1.Refusal) {
-	for _, parcel := range parcels {
-		id := parcel.GetClaim()
+// verdictsOn picks the verdict on each claim among some outbox items.
+func verdictsOn(outboxItems []*pb.OutboxItem, given []*tesselv1.KeyVerdict) (verdicts []*tesselv1.KeyVerdict, _ *tesselv1.Refusal) {
+	for _, outboxItem := range outboxItems {
+		id := outboxItem.GetClaim()
 		if id == "" {
 			continue
 		}
@@ -314,10 +316,10 @@ func verdictsOn(parcels []*pb.Parcel, given []*tesselv1.KeyVerdict) (verdicts []
 	return verdicts, nil
 }
 
-func (ob *outboxStore) dropParcels(h *head, q queue, ends span, parcels []*pb.Parcel, next place) {
-	for _, parcel := range parcels {
-		ob.remove(q.parcelKey(placeOf(parcel.Position, parcel.Index)))
-		ob.count(h, q, parcel, -1)
+func (ob *outboxStore) dropOutboxItems(h *head, q queue, ends span, outboxItems []*pb.OutboxItem, next place) {
+	for _, outboxItem := range outboxItems {
+		ob.remove(q.outboxItemKey(placeOf(outboxItem.Position, outboxItem.Index)))
+		ob.count(h, q, outboxItem, -1)
 	}
 	if next == nil {
 		ob.remove(q.key(queueTable))

@@ -19,9 +19,9 @@ import (
 
 // mail delivers a sender's messages, each of which has its own position, to job.
 func mail(from string, first, count uint64) *pb.Command {
-	front := &pb.Parcels{From: from, Destination: &pb.Parcels_To{To: job}}
+	front := &pb.OutboxItems{From: from, Destination: &pb.OutboxItems_To{To: job}}
 	for i := range count {
-		front.Parcels = append(front.Parcels, &pb.Parcel{Position: first + i, Content: &pb.Parcel_Message{Message: &tesselv1.Message{Command: "do"}}})
+		front.OutboxItems = append(front.OutboxItems, &pb.OutboxItem{Position: first + i, Content: &pb.OutboxItem_Message{Message: &tesselv1.Message{Command: "do"}}})
 	}
 	return st.Deliver(front)
 }
@@ -184,7 +184,7 @@ func TestQueuedRequestsThatFailShutOutNoMessages(t *testing.T) {
 	}
 	r.refused(refusal.InboxFull, queue(-1))
 	large := mail(other, 1, 1)
-	large.GetDeliver().Parcels[0].GetMessage().Data = make([]byte, limits.RequestBytes)
+	large.GetDeliver().OutboxItems[0].GetMessage().Data = make([]byte, limits.RequestBytes)
 	r.ok(large)
 	toTractor := queue(-1)
 	toTractor.GetPost().Item.Refusable = true

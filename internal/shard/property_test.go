@@ -38,7 +38,7 @@ func (w twins) Do(batch *pb.Batch, repeat bool) *pb.Result {
 	first := w.rig.Do(batch, repeat)
 	require.Equal(w, first.String(), second.String())
 	require.Equal(w, w.tables.digest, w.twin.tables.digest)
-	require.Equal(w, w.tables.rows[trailKey], w.twin.tables.rows[trailKey])
+	require.Equal(w, w.tables.rows[runningSumKey], w.twin.tables.rows[runningSumKey])
 	require.Equal(w, fmt.Sprint(w.machine.Runs()), fmt.Sprint(w.twin.machine.Runs()))
 	require.Equal(w, fmt.Sprint(w.machine.NextDue()), fmt.Sprint(w.twin.machine.NextDue()))
 	return first

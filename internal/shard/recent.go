@@ -14,17 +14,17 @@ import (
 )
 
 // Most rows about mail, timers and alarms are deleted or replaced within milliseconds. So they wait in memory for a while, and most never reach the tables.
-// No rule can tell: the trail counts a write when it is made, and the machine's reads see these rows over the tables'.
+// No rule can tell: the running checksum counts a write when it is made, and the machine's reads see these rows over the tables'.
 
 // subjectAt says where the subject starts in the keys of the tables whose rows wait, and is 0 for the rest.
 var subjectAt = [256]uint8{
 	inboxTable: 1, waitingTable: 1, senderTable: 1, timerTable: 1,
-	queueTable: 1, parcelTable: 1, unkeptTable: 1,
+	queueTable: 1, outboxItemTable: 1, unkeptTable: 1,
 	retryTable: 2, dueTable: 1 + numberBytes, retryDueTable: 2 + numberBytes,
 }
 
 // isOutgoing holds for the tables that a leader reads as soon as a message is sent.
-func isOutgoing(t table) bool { return t == queueTable || t == parcelTable || t == unkeptTable }
+func isOutgoing(t table) bool { return t == queueTable || t == outboxItemTable || t == unkeptTable }
 
 // mayBeRecent is false for the queues of claims, which have their own way to wait.
 func mayBeRecent(key []byte) bool { return subjectAt[key[0]] != 0 && !deferred(key) }

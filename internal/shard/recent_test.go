@@ -38,7 +38,7 @@ func newFollower(t *testing.T) *follower {
 func (f *follower) catchUp() string {
 	_, err := f.machine.ApplyDeferring(f.tables, decodeBatches(f, f.log[f.applied:]), 1<<20)
 	require.NoError(f, err)
-	require.Equal(f, f.rig.machine.Trail(), f.machine.Trail())
+	require.Equal(f, f.rig.machine.RunningSum(), f.machine.RunningSum())
 	set := slices.DeleteFunc(slices.Sorted(slices.Values(f.tables.set)), func(table byte) bool { return strings.IndexByte("ADGafiqtwx", table) < 0 })
 	f.applied, f.tables.set = len(f.log), nil
 	return string(set)
@@ -111,7 +111,7 @@ func TestABacklogOfOneSubjectIsLeftToTheTables(t *testing.T) {
 	require.InDelta(t, 125, len(f.catchUp()), 25)
 	f.wall += 950
 	f.tick()
-	f.catchUp() // The trail shows that alarms fire in order, wherever they are.
+	f.catchUp() // The running checksum shows that alarms fire in order, wherever they are.
 	require.Len(t, f.image(job).Inbox.Items, 50)
 }
 
@@ -144,7 +144,7 @@ func TestALeaderThatReadsItsOutboxesHasThemWrittenAtOnce(t *testing.T) {
 	require.True(t, outgoing.Within(f.machine.Written()))
 	front, err := shard.Front(outgoing.Confine(f.tables), shard.Queue{From: job, To: other})
 	require.NoError(t, err)
-	require.Len(t, front.Parcels, 1)
+	require.Len(t, front.OutboxItems, 1)
 }
 
 func TestAHolderReadsItsInboxFromMemory(t *testing.T) {

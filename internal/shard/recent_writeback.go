@@ -23,7 +23,7 @@ func (w recentWriter) writeBack(scope Scope) {
 }
 
 func (r *recentRows) hasOutgoing() bool {
-	return r.counts[queueTable]+r.counts[parcelTable]+r.counts[unkeptTable] > 0
+	return r.counts[queueTable]+r.counts[outboxItemTable]+r.counts[unkeptTable] > 0
 }
 
 func (w recentWriter) writeLists(chosen func(*recentList) bool) {

@@ -12,7 +12,7 @@ import (
 )
 
 // A refused message shows on its sender. The receiver's shard keeps a row until its leader has told the sender's shard.
-// That is no parcel: it takes no room in an outbox, wakes nobody, and is given up if the sender's site cannot be told.
+// That is no outbox item: it takes no room in an outbox, wakes nobody, and is given up if the sender's site cannot be told.
 
 // ShowsRefusals is the first format that keeps those.
 const ShowsRefusals = 7

@@ -64,7 +64,7 @@ func (ob *outboxStore) sending(s *pb.Sending) *tesselv1.Refusal {
 	// An era goes back if a restore is given up, or this command comes late. Sending again is harmless then too.
 	if row := cmp.Or(ob.site(s.Site), new(pb.SiteRow)); s.Era != row.Era {
 		for ; row.First < row.Next; row.First++ {
-			ob.requeue(read[pb.Parcels](ob.view, keptKey(s.Site, row.First)))
+			ob.requeue(read[pb.OutboxItems](ob.view, keptKey(s.Site, row.First)))
 			ob.remove(keptKey(s.Site, row.First))
 		}
 		row.Turned = ob.follows(journalsFillGaps) && row.Era != 0
@@ -78,20 +78,20 @@ func (ob *outboxStore) sending(s *pb.Sending) *tesselv1.Refusal {
 }
 
 func (ob *outboxStore) markSent(q queue, ends span, last place, era uint64) {
-	var unsent []*pb.Parcel
-	ob.parcels(q, ends, func(parcel *pb.Parcel) bool {
-		within := bytes.Compare(placeOf(parcel.Position, parcel.Index), last) <= 0
-		if within && parcel.FirstSentIn == 0 {
-			unsent = append(unsent, parcel)
+	var unsent []*pb.OutboxItem
+	ob.outboxItems(q, ends, func(outboxItem *pb.OutboxItem) bool {
+		within := bytes.Compare(placeOf(outboxItem.Position, outboxItem.Index), last) <= 0
+		if within && outboxItem.FirstSentIn == 0 {
+			unsent = append(unsent, outboxItem)
 		}
 		return within
 	})
 	h := ob.head(q.from)
-	for _, parcel := range unsent {
-		h.OutboxBytes -= int64(parcel.SizeVT())
-		parcel.FirstSentIn = era
-		h.OutboxBytes += int64(parcel.SizeVT())
-		ob.write(q.parcelKey(placeOf(parcel.Position, parcel.Index)), parcel)
+	for _, outboxItem := range unsent {
+		h.OutboxBytes -= int64(outboxItem.SizeVT())
+		outboxItem.FirstSentIn = era
+		h.OutboxBytes += int64(outboxItem.SizeVT())
+		ob.write(q.outboxItemKey(placeOf(outboxItem.Position, outboxItem.Index)), outboxItem)
 	}
 	ob.save(h)
 }
@@ -118,16 +118,16 @@ func (ob *outboxStore) markSentByFirstRelease() {
 }
 
 // requeue puts a delivery back, ahead of all that its queue has had since.
-func (ob *outboxStore) requeue(kept *pb.Parcels) {
+func (ob *outboxStore) requeue(kept *pb.OutboxItems) {
 	q, h := queueOf(kept), ob.head(kept.From)
-	for _, parcel := range kept.Parcels {
-		ob.write(q.parcelKey(placeOf(parcel.Position, parcel.Index)), parcel)
+	for _, outboxItem := range kept.OutboxItems {
+		ob.write(q.outboxItemKey(placeOf(outboxItem.Position, outboxItem.Index)), outboxItem)
 		h.OutboxItems++
-		h.OutboxBytes += int64(parcel.SizeVT())
+		h.OutboxBytes += int64(outboxItem.SizeVT())
 	}
 	ob.save(h)
 	ob.heads.endCommand()
-	at := placeOf(kept.Parcels[0].Position, kept.Parcels[0].Index)
+	at := placeOf(kept.OutboxItems[0].Position, kept.OutboxItems[0].Index)
 	if ends, found := ob.get(q.key(queueTable)); !found {
 		ob.applied.Outgoing = append(ob.applied.Outgoing, q.exported())
 	} else if first := span(ends).first(); bytes.Compare(first, at) < 0 {
@@ -141,9 +141,9 @@ func isStale(d *pb.Delivered, site *pb.SiteRow) bool {
 	return d.ToEra != 0 && d.ToEra != site.GetEra() || d.ToForcings != nil && *d.ToForcings != forcingsAt(site, d.GetTo())
 }
 
-// keepDelivery keeps parcels that another site has taken, in place of the oldest.
-func (ob *outboxStore) keepDelivery(q queue, parcels []*pb.Parcel) {
-	site, kept := SiteOf(q.to), &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}, Parcels: parcels}
+// keepDelivery keeps outbox items that another site has taken, in place of the oldest.
+func (ob *outboxStore) keepDelivery(q queue, outboxItems []*pb.OutboxItem) {
+	site, kept := SiteOf(q.to), &pb.OutboxItems{From: q.from, Destination: &pb.OutboxItems_To{To: q.to}, OutboxItems: outboxItems}
 	row := ob.site(site)
 	for row.Bytes += uint64(kept.SizeVT()); row.Bytes > keptBytes && row.First < row.Next; {
 		ob.dropOldestKept(site, row)
@@ -157,8 +157,8 @@ func (ob *outboxStore) keepDelivery(q queue, parcels []*pb.Parcel) {
 func (ob *outboxStore) dropOldestKept(site string, row *pb.SiteRow) {
 	oldest, _ := ob.get(keptKey(site, row.First))
 	if row.Bytes -= uint64(len(oldest)); ob.follows(journalsFillGaps) {
-		delivery := decode[pb.Parcels](oldest)
-		ob.noteUnkept(queueOf(delivery), delivery.Parcels, row)
+		delivery := decode[pb.OutboxItems](oldest)
+		ob.noteUnkept(queueOf(delivery), delivery.OutboxItems, row)
 	}
 	ob.remove(keptKey(site, row.First))
 	row.First++
@@ -170,21 +170,21 @@ const FirstEra = 1
 // era is as in tesselv1.Routes.
 func (c *common) era() uint64 { return c.restored.GetEpochFloor() + FirstEra }
 
-func (rc *recovery) resent(parcel *pb.Parcel) bool {
-	return parcel.FirstSentIn != 0 && parcel.FirstSentIn != rc.era()
+func (rc *recovery) resent(outboxItem *pb.OutboxItem) bool {
+	return outboxItem.FirstSentIn != 0 && outboxItem.FirstSentIn != rc.era()
 }
 
-// echoOfParcel makes an echo of a message that the site may have handled before one of its restores. It may also have handled
-// the message of which a parcel is the echo, and then have run on for longer than the sender's earlier site did.
-func (rc *recovery) echoOfParcel(parcel *pb.Parcel) Echo {
-	resent := rc.resent(parcel)
+// echoOfOutboxItem makes an echo of a message that the site may have handled before one of its restores. It may also have handled
+// the message of which an outbox item is the echo, and then have run on for longer than the sender's earlier site did.
+func (rc *recovery) echoOfOutboxItem(outboxItem *pb.OutboxItem) Echo {
+	resent := rc.resent(outboxItem)
 	if !rc.follows(echoesAreDated) {
 		if resent {
-			return Echo{MS: max(parcel.EchoMs, echoOfRestore(rc.restored).MS, 1)}
+			return Echo{MS: max(outboxItem.EchoMs, echoOfRestore(rc.restored).MS, 1)}
 		}
-		return Echo{MS: parcel.EchoMs}
+		return Echo{MS: outboxItem.EchoMs}
 	}
-	echo := EchoIn(parcel)
+	echo := EchoIn(outboxItem)
 	if !resent && echo.MS == 0 {
 		return Echo{}
 	}
@@ -192,7 +192,7 @@ func (rc *recovery) echoOfParcel(parcel *pb.Parcel) Echo {
 		echo = echo.Join(cmp.Or(echoOfRestore(rc.restored), Echo{MS: 1}))
 	}
 	for _, r := range rc.restores() {
-		if resent && parcel.FirstSentIn < r.EpochFloor+FirstEra {
+		if resent && outboxItem.FirstSentIn < r.EpochFloor+FirstEra {
 			echo = echo.Join(echoOfRestore(r))
 		} else if r.TakenUnixMs < echo.UntilUnixMS && echo.UntilUnixMS < r.UntilUnixMs {
 			echo = Echo{echo.MS + uint64(r.UntilUnixMs-echo.UntilUnixMS), r.UntilUnixMs}

@@ -38,9 +38,9 @@ func (f *farSite) announce(s *pb.Sending) {
 	f.propose(&pb.Command{Command: &pb.Command_Sending{Sending: s}})()
 }
 
-// trip does as a courier does. Unless it is prompt, the receipt is left for later.
-func (f *farSite) trip(front *pb.Parcels, prompt bool) {
-	to, last := front.GetTo(), front.Parcels[len(front.Parcels)-1]
+// trip does as an outbox relay does. Unless it is prompt, the receipt is left for later.
+func (f *farSite) trip(front *pb.OutboxItems, prompt bool) {
+	to, last := front.GetTo(), front.OutboxItems[len(front.OutboxItems)-1]
 	if last.FirstSentIn == 0 || front.ToEra != f.era {
 		f.announce(&pb.Sending{From: job, To: to, Position: last.Position})
 		return
@@ -49,8 +49,8 @@ func (f *farSite) trip(front *pb.Parcels, prompt bool) {
 		if front.ToEra != f.era {
 			return
 		}
-		for _, parcel := range front.Parcels {
-			before := slices.Index(f.sent[to], parcel.Position)
+		for _, outboxItem := range front.OutboxItems {
+			before := slices.Index(f.sent[to], outboxItem.Position)
 			require.LessOrEqual(f, before, f.taken[to], "a message overtook another")
 			f.taken[to] = max(f.taken[to], before+1)
 		}
@@ -85,7 +85,7 @@ func TestARestoredSiteGetsEveryMessageInOrderHoweverLateCommandsCome(t *testing.
 			}
 			queued := 0
 			for _, front := range f.fronts() {
-				queued += len(front.Parcels)
+				queued += len(front.OutboxItems)
 			}
 			require.EqualValues(t, queued, f.Query(st.Describe(job)).GetDescription().UndeliveredCount, "seed %d", seed)
 		}

@@ -211,16 +211,16 @@ func (rc *recovery) echoUnsettled(h *head, again reecho) {
 
 // echoOutbox takes messages for other sites to have set out. Those know whether they have had them, or else that they have been restored too.
 func (ob *outboxStore) echoOutbox(h *head, again reecho) {
-	for key, parcel := range rowsUnder[pb.Parcel](ob.view, parcelTable.of(h.subject).tag(toSubject)) {
-		h.OutboxBytes -= int64(parcel.SizeVT())
+	for key, outboxItem := range rowsUnder[pb.OutboxItem](ob.view, outboxItemTable.of(h.subject).tag(toSubject)) {
+		h.OutboxBytes -= int64(outboxItem.SizeVT())
 		switch q := queueAt([]byte(key)); {
 		case !q.abroad():
-			parcel.EchoMs, parcel.EchoUntilUnixMs = again.of(parcel)
+			outboxItem.EchoMs, outboxItem.EchoUntilUnixMs = again.of(outboxItem)
 		case ob.follows(marksGoByEra):
-			parcel.FirstSentIn = cmp.Or(parcel.FirstSentIn, ob.site(SiteOf(q.to)).GetEra(), FirstEra)
+			outboxItem.FirstSentIn = cmp.Or(outboxItem.FirstSentIn, ob.site(SiteOf(q.to)).GetEra(), FirstEra)
 		}
-		h.OutboxBytes += int64(parcel.SizeVT())
-		ob.write(rowKey(key), parcel)
+		h.OutboxBytes += int64(outboxItem.SizeVT())
+		ob.write(rowKey(key), outboxItem)
 	}
 	ob.save(h)
 }
@@ -274,7 +274,7 @@ func (v *view) noteRestoration(h *head, image *pb.Image) {
 	}
 }
 
-// noteEra records where a journal goes on after a restore. It comes before an entry's parcels, and before the entry begins an epoch.
+// noteEra records where a journal goes on after a restore. It comes before an entry's outbox items, and before the entry begins an epoch.
 func (rc *recovery) noteEra(h *head, entry *tesselv1.Entry) {
 	if floor := rc.restored.GetEpochFloor(); entry.Begin != nil && h.Epoch < floor && rc.follows(marksGoByEra) {
 		h.rare().Eras = append(h.rare().Eras, &pb.EraStart{Floor: floor, After: entry.Position - 1, Leaps: h.rare().Leaps})

@@ -286,9 +286,9 @@ func leapingRig(t *testing.T) (*rig, func(forcedAt uint64, why string)) {
 	r.ok(r.begin(job, runA))
 	return r, func(forcedAt uint64, why string) {
 		sent++
-		batch := st.Batch(r.clock, r.wall, st.Deliver(&pb.Parcels{
-			From: other, Destination: &pb.Parcels_To{To: job},
-			Parcels: []*pb.Parcel{{Position: sent, Content: &pb.Parcel_Message{Message: &tesselv1.Message{To: job, Command: "do"}}}},
+		batch := st.Batch(r.clock, r.wall, st.Deliver(&pb.OutboxItems{
+			From: other, Destination: &pb.OutboxItems_To{To: job},
+			OutboxItems: []*pb.OutboxItem{{Position: sent, Content: &pb.OutboxItem_Message{Message: &tesselv1.Message{To: job, Command: "do"}}}},
 		}))
 		if forcings++; forcedAt == 0 { // The restore is of a backup from before them.
 			forcings = 0

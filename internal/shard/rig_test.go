@@ -107,13 +107,13 @@ func (r *rig) Do(batch *pb.Batch, repeat bool) *pb.Result {
 	r.apply(st.Batch(batch.ClockMs, batch.WallUnixMs))
 	var command pb.Command
 	_ = command.UnmarshalVT(batch.Commands[0])
-	before, writes, trail := r.tables.digest, r.tables.writes, r.tables.rows[trailKey]
+	before, writes, runningSum := r.tables.digest, r.tables.writes, r.tables.rows[runningSumKey]
 	result := r.apply(batch)[0]
 	if result.GetVerdict() != pb.Verdict_ACCEPTED {
 		require.Equal(r, writes, r.tables.writes, "a refused command wrote")
 	}
-	trailed := !bytes.Equal(trail, r.tables.rows[trailKey])
-	require.Equal(r, r.tables.writes > writes && shard.LeavesTrail(batch.Format), trailed, "the trail must move when something is written, and only then: %v", &command)
+	trailed := !bytes.Equal(runningSum, r.tables.rows[runningSumKey])
+	require.Equal(r, r.tables.writes > writes && shard.LeavesRunningSum(batch.Format), trailed, "the trail must move when something is written, and only then: %v", &command)
 	// A report, ruling or wish that a holder took and ignored may be posted again.
 	if note := command.GetPost() != nil && command.GetPost().Item.GetRequest() == nil; repeat && !note {
 		require.Equal(r, before, r.tables.digest, "a repeat changed the state: %v", &command)
@@ -136,7 +136,7 @@ func (r *rig) Pending(after string, limit int) ([]string, error) {
 	return shard.Pending(r.tables, after, limit)
 }
 
-func (r *rig) Outgoing(after *pb.Parcels, limit int) ([]*pb.Parcels, error) {
+func (r *rig) Outgoing(after *pb.OutboxItems, limit int) ([]*pb.OutboxItems, error) {
 	return shard.Outgoing(r.tables, after, limit)
 }
 
@@ -220,7 +220,7 @@ func (r *rig) handOver(to string) *pb.Command {
 	return r.step(job, &entry{HandOver: &tesselv1.HandOver{To: to}})
 }
 
-func (r *rig) fronts() []*pb.Parcels {
+func (r *rig) fronts() []*pb.OutboxItems {
 	fronts, err := r.Outgoing(nil, 1000)
 	require.NoError(r, err)
 	return fronts
@@ -233,7 +233,7 @@ func (r *rig) carry() {
 	}
 }
 
-func (r *rig) deliver(front *pb.Parcels) {
+func (r *rig) deliver(front *pb.OutboxItems) {
 	delivered := shard.DeliverHere(front, r.do, r.Query)
 	require.NotNil(r, delivered)
 	r.ok(st.Delivered(delivered))

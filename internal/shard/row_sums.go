@@ -7,7 +7,7 @@ import (
 )
 
 // A row is stored behind a checksum of its key and value, which goes with it through every cache, merge and copy.
-// Only rowReader sees it, so no trail, digest or sealed file depends on it.
+// Only rowReader sees it, so no running checksum, digest or sealed file depends on it.
 //
 // Rows of earlier formats have none. They are numbers, whose length is even, or else text or a message, and neither of those
 // can begin with a byte from paddedSum up. So a row with a sum begins with such a byte, and is padded to an odd length.

@@ -104,11 +104,11 @@ func borrowRow[T any](r *rowReader, key rowKey, into decoder[T]) *T {
 }
 
 // rowWriter makes every write of a machine, from memory that it uses again and again.
-// A write counts in the trail, and then either waits among the recent rows or goes to the tables behind its checksum.
+// A write counts in the running checksum, and then either waits among the recent rows or goes to the tables behind its checksum.
 type rowWriter struct {
 	// target is nil between a machine's calls.
-	target Tables
-	trail  trail
+	target     Tables
+	runningSum runningSum
 	// These are nil in a mirror.
 	buffer      *recentRows
 	timerCopies *timerCache
@@ -128,7 +128,7 @@ func (w *rowWriter) put(key rowKey, value []byte) { w.set(key, value, false) }
 // insert is put for a key that has no row.
 func (w *rowWriter) insert(key rowKey, value []byte) { w.set(key, value, true) }
 
-// rowHashes are those of a key and a value. The trail and the row's checksum both go by them.
+// rowHashes are those of a key and a value. The running checksum and the row's checksum both go by them.
 type rowHashes struct{ key, value uint64 }
 
 func hashed(key, value []byte) rowHashes { return rowHashes{xxhash.Sum64(key), xxhash.Sum64(value)} }
@@ -136,7 +136,7 @@ func hashed(key, value []byte) rowHashes { return rowHashes{xxhash.Sum64(key), x
 // set takes absent to say that the key has no row.
 func (w *rowWriter) set(key rowKey, value []byte, absent bool) {
 	hashes := hashed(key, value)
-	w.trail.add(key, hashes)
+	w.runningSum.add(key, hashes)
 	if w.buffer != nil && subjectAt[key[0]] != 0 {
 		if table(key[0]) == timerTable {
 			w.timerCopies.follow(key, value)
@@ -163,7 +163,7 @@ var hashOfNothing = xxhash.Sum64(nil)
 
 func (w *rowWriter) remove(key rowKey) {
 	hash := xxhash.Sum64(key)
-	w.trail.add(key, rowHashes{hash + 1, hashOfNothing})
+	w.runningSum.add(key, rowHashes{hash + 1, hashOfNothing})
 	if table(key[0]) == timerTable && w.timerCopies != nil {
 		w.timerCopies.follow(key, nil)
 	}
@@ -199,7 +199,7 @@ func (w *rowWriter) write(key rowKey, row encodable) {
 		return
 	}
 	// It may be large, and gets no checksum, so it is spared a copy.
-	w.trail.add(key, hashed(key, value))
+	w.runningSum.add(key, hashed(key, value))
 	w.target.Put(w.lendKey(key), value)
 }
 

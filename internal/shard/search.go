@@ -90,7 +90,7 @@ type Finder struct {
 	epoch, era uint64
 }
 
-// See takes the next entry. An epoch follows the one before, or else a restore's floor, which is the era of the parcels from then on.
+// See takes the next entry. An epoch follows the one before, or else a restore's floor, which is the era of the outbox items from then on.
 func (f *Finder) See(entry *tesselv1.Entry) {
 	if entry.Epoch > f.epoch+1 {
 		f.era = entry.Epoch - 1
@@ -100,8 +100,8 @@ func (f *Finder) See(entry *tesselv1.Entry) {
 		if SiteOf(message.To) != f.Site {
 			continue
 		}
-		q, parcel := f.queueTo(message.To), &pb.Parcel{Position: entry.Position, Index: uint32(i), Era: f.era}
-		q.Stretches = stretchTo(q.Stretches, parcel)
+		q, outboxItem := f.queueTo(message.To), &pb.OutboxItem{Position: entry.Position, Index: uint32(i), Era: f.era}
+		q.Stretches = stretchTo(q.Stretches, outboxItem)
 	}
 }
 

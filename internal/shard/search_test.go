@@ -27,7 +27,7 @@ func newUpgraded(t *testing.T, firstFormat uint32, later int) *upgraded {
 	deliver := func(to string, count int) {
 		for range count {
 			u.do(u.send(to, 1, 200<<10))
-			u.do(st.Delivered(&pb.Delivered{From: job, Destination: &pb.Delivered_To{To: to}, Position: u.fronts()[0].Parcels[0].Position, ToEra: 1}))
+			u.do(st.Delivered(&pb.Delivered{From: job, Destination: &pb.Delivered_To{To: to}, Position: u.fronts()[0].OutboxItems[0].Position, ToEra: 1}))
 		}
 	}
 	u.do(u.begin(job, runA))
@@ -74,7 +74,7 @@ func (u *upgraded) gaps() map[string]string {
 }
 
 func foundAt(to string, first, last uint64) *pb.FoundQueue {
-	return &pb.FoundQueue{From: job, To: to, Stretches: []*pb.Unkept{{FirstPosition: first, Last: &pb.Parcel{Position: last}}}}
+	return &pb.FoundQueue{From: job, To: to, Stretches: []*pb.Unkept{{FirstPosition: first, Last: &pb.OutboxItem{Position: last}}}}
 }
 
 func TestASearchListsOnlyWhatCameBeforeAllThatTheShardKnows(t *testing.T) {
@@ -131,7 +131,7 @@ func TestASiteSaysWhetherAllItsRestoresWereOfBackupsFromAfterTheUpgrade(t *testi
 		for i, format := range formats[1:] {
 			u.apply(&pb.Batch{Format: format, Restore: &pb.Restoration{EpochFloor: math.MaxUint32 + 1 + uint64(i)}})
 		}
-		ask := &pb.Parcels{From: idleDock, Destination: &pb.Parcels_To{To: job}, Gap: true}
+		ask := &pb.OutboxItems{From: idleDock, Destination: &pb.OutboxItems_To{To: job}, Gap: true}
 		marks := u.apply(st.Batch(u.clock, u.wall, &pb.Command{Command: &pb.Command_Deliver{Deliver: ask}}))[0].Marks
 		require.Equal(t, want, marks.AfterUpgrade, formats)
 	}
@@ -156,7 +156,7 @@ func TestMessagesThatWaitedAtAnUpgradeFromTheFirstReleaseMayHaveSetOut(t *testin
 	u.do(u.send(idleDock, 1, 1))
 	u.format = 4
 	u.do(u.send(idleDock, 1, 1))
-	parcels := u.fronts()[0].Parcels
-	require.EqualValues(t, shard.FirstEra, parcels[0].FirstSentIn)
-	require.Zero(t, parcels[1].FirstSentIn)
+	outboxItems := u.fronts()[0].OutboxItems
+	require.EqualValues(t, shard.FirstEra, outboxItems[0].FirstSentIn)
+	require.Zero(t, outboxItems[1].FirstSentIn)
 }

@@ -41,8 +41,8 @@ func plainlyFulfilled(c *tesselv1.Commitment) bool {
 	return c.State == tesselv1.CommitmentState_FULFILLED && c.Settlement.Basis == tesselv1.Basis_REPORT && c.ReportWithinMs == 0
 }
 
-// NextChore returns a reading of the shard's clock before which it has no retry to fire, and nothing to shed.
-func (m *Machine) NextChore() uint64 { return min(m.NextRetry(), m.commitments.shedding.due()) }
+// NextTask returns a reading of the shard's clock before which it has no retry to fire, and nothing to shed.
+func (m *Machine) NextTask() uint64 { return min(m.NextRetry(), m.commitments.shedding.due()) }
 
 func (s *shedding) due() uint64 {
 	if s.progress.From != nil {
@@ -144,20 +144,20 @@ func (s *shedder) drainQueue() {
 	s.findFirstDue()
 }
 
-// passOldRows also gives them the signposts that format 5 would have. A signpost that it meets is from that format, and so is all that follows of its subject.
+// passOldRows also gives them the sparse index entries that format 5 would have. A sparse index entry that it meets is from that format, and so is all that follows of its subject.
 func (s *shedder) passOldRows() {
 	p := s.shedding.progress
 	current, _ := cutText(p.From[1:])
 	for left := shedAtOnce; left > 0 && p.From != nil && !s.isSpent(); left-- {
-		// No scan goes beyond a signpost, where replicas differ in which rows they have written back.
-		rows, next := s.nextRows(p.From, openedTable.key().end(), func(key []byte, taken int) bool { return taken == left || isSignpost(key) })
+		// No scan goes beyond a sparse index entry, where replicas differ in which rows they have written back.
+		rows, next := s.nextRows(p.From, openedTable.key().end(), func(key []byte, taken int) bool { return taken == left || isSparseEntry(key) })
 		for i, old := range rows {
 			if s.isSpent() {
 				rows, next = rows[:i], old.key
 				break
 			}
 			if subject, _ := cutText(old.key[1:]); subject != current {
-				current, p.Signpost = subject, 0
+				current, p.SparseEntry = subject, 0
 			}
 			s.passOldRow(s.named(current, string(old.value)))
 		}
@@ -166,15 +166,15 @@ func (s *shedder) passOldRows() {
 		}
 		following, _ := cutText(next[1:])
 		if following != current {
-			current, p.Signpost = following, 0
+			current, p.SparseEntry = following, 0
 		}
-		if isSignpost(next) {
-			p.From, p.Signpost = openedTable.of(following).end(), 0
+		if isSparseEntry(next) {
+			p.From, p.SparseEntry = openedTable.of(following).end(), 0
 		}
 	}
 }
 
-func isSignpost(key []byte) bool {
+func isSparseEntry(key []byte) bool {
 	_, ordinal := cutText(key[1:])
 	return len(ordinal) > numberBytes
 }
@@ -184,7 +184,7 @@ func (s *shedder) passOldRow(row *commitment.Record) {
 	if s.bytes += c.SizeVT(); commitment.OfRejectedStep(c) {
 		return
 	}
-	s.placeSignpost(c.Subject, row.Ordinal, c.OpenedAt, &p.Signpost)
+	s.placeSparseEntry(c.Subject, row.Ordinal, c.OpenedAt, &p.SparseEntry)
 	if plainlyFulfilled(c) || time.UnixMilli(s.wallUnixMS).Sub(time.Unix(0, row.OpenedUnixNs)) > keptSettled {
 		s.shedUnlessNeeded(row)
 	} else {

@@ -17,9 +17,9 @@ import (
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
-// shedStep lets time pass until the shard's next chore, and reports whether it had one.
+// shedStep lets time pass until the shard's next task, and reports whether it had one.
 func (r *rig) shedStep() bool {
-	next := r.machine.NextChore()
+	next := r.machine.NextTask()
 	if next > r.clock+uint64((8*24*time.Hour).Milliseconds()) {
 		return false
 	}

@@ -15,17 +15,17 @@ type spares struct {
 	entry inplace.Entry
 	draft draft
 
-	room    recordRoom
-	claims  stock[claimParts]
-	parcels [4]outgoing
+	room        recordRoom
+	claims      stock[claimParts]
+	outboxItems [4]outgoing
 
 	request pb.RequestRow
 	// taken is the item that a step takes, and posted one that is on its way to an inbox.
 	taken, posted inplace.Item
 	sent          stock[sentParts]
 	timers        stock[inplace.SetTimer]
-	parcel        inplace.Parcel
-	lone          [1]*pb.Parcel
+	outboxItem    inplace.OutboxItem
+	lone          [1]*pb.OutboxItem
 	unkept        inplace.Unkept
 	receiver      receiver
 	block         openBlock
@@ -39,7 +39,7 @@ func (s *spares) newDraft() *draft {
 	s.room.before.used, s.room.after.used, s.room.made.used, s.claims.used = 0, 0, 0, 0
 	s.sent.used, s.timers.used = 0, 0
 	s.draft = draft{}
-	s.draft.room, s.draft.claims, s.draft.parcels = &s.room, &s.claims, s.parcels[:0]
+	s.draft.room, s.draft.claims, s.draft.outboxItems = &s.room, &s.claims, s.outboxItems[:0]
 	return &s.draft
 }
 

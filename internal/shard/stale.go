@@ -98,7 +98,7 @@ func (rc *recovery) checkStale(d *draft) (denied *pb.Result) {
 // mayBeStale reports whether a commitment may have been settled by an unproven step, or by a stale chain of a format that did not check its settlements.
 func (v *view) mayBeStale(h *head, c *tesselv1.Commitment) bool {
 	settles := func(change *commitment.Change) bool { return change.Id == c.Id && change.GetSettle() != nil }
-	return slices.ContainsFunc(v.cuts(h.subject), func(cut *pb.Parcel) (stale bool) {
+	return slices.ContainsFunc(v.cuts(h.subject), func(cut *pb.OutboxItem) (stale bool) {
 		end := cut.Position + uint64(cut.Index)
 		if cut.SettlesSoundly || end <= c.OpenedAt && !c.Reopened {
 			return false
@@ -131,10 +131,10 @@ func (rc *recovery) echoStale(d *draft) {
 		}
 	}
 	// The lost steps may have used a key that this one takes to be unused.
-	d.parcels = slices.DeleteFunc(d.parcels, func(out outgoing) bool { return out.parcel.GetUnclaim() != "" })
-	for _, out := range d.parcels {
+	d.outboxItems = slices.DeleteFunc(d.outboxItems, func(out outgoing) bool { return out.outboxItem.GetUnclaim() != "" })
+	for _, out := range d.outboxItems {
 		if out.queue.kind == toSubject {
-			out.parcel.EchoMs, out.parcel.EchoUntilUnixMs = again.of(out.parcel)
+			out.outboxItem.EchoMs, out.outboxItem.EchoUntilUnixMs = again.of(out.outboxItem)
 		}
 	}
 }

@@ -43,11 +43,11 @@ type draft struct {
 	// onlyRecords is as the function.
 	onlyRecords bool
 	// changed is as in preparedStep.
-	changed hashmap.Print
-	room    *recordRoom
-	timers  edits[tesselv1.SetTimer]
-	parcels []outgoing
-	claims  *stock[claimParts]
+	changed     hashmap.Print
+	room        *recordRoom
+	timers      edits[tesselv1.SetTimer]
+	outboxItems []outgoing
+	claims      *stock[claimParts]
 }
 
 // step judges a step that is not in a batch by itself.
@@ -214,7 +214,7 @@ func (m *Machine) checkDrafted(d *draft) (refused *tesselv1.Refusal) {
 	if refused == nil && len(d.timers.list) > 0 {
 		refused = d.checkTimerRoom()
 	}
-	if refused == nil && len(d.parcels) > 0 {
+	if refused == nil && len(d.outboxItems) > 0 {
 		refused = m.outboxes.checkOutboxRoom(d)
 	}
 	if refused == nil && d.entry.Retires != nil {
@@ -276,8 +276,8 @@ func (m *Machine) commit(d *draft, link Link) {
 	if entry.Begin != nil {
 		m.recovery.noteEra(h, entry)
 	}
-	if len(d.parcels) > 0 {
-		m.outboxes.commitParcels(d)
+	if len(d.outboxItems) > 0 {
+		m.outboxes.commitOutboxItems(d)
 	}
 	// After the commitments, since a reboot changes the rows that were drafted.
 	if entry.Begin != nil {

@@ -7,8 +7,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
-// countedParcels bounds the work of describing one queue.
-const countedParcels = 1000
+// countedOutboxItems bounds the work of describing one queue.
+const countedOutboxItems = 1000
 
 // undelivered describes a subject's outgoing queues.
 func (v *view) undelivered(h *head, room page) (list []*tesselv1.Undelivered) {
@@ -22,13 +22,13 @@ func (v *view) undelivered(h *head, room page) (list []*tesselv1.Undelivered) {
 		if q.kind == toKey {
 			u.Destination = &tesselv1.Undelivered_Key{Key: q.to}
 		}
-		v.scan(q.parcelKey(span(first).first()), q.key(parcelTable).end(), func(_, value []byte) bool {
+		v.scan(q.outboxItemKey(span(first).first()), q.key(outboxItemTable).end(), func(_, value []byte) bool {
 			if u.Count == 0 {
-				parcel := decode[pb.Parcel](value)
-				u.Command, u.Position = parcel.GetMessage().GetCommand(), parcel.Position
+				outboxItem := decode[pb.OutboxItem](value)
+				u.Command, u.Position = outboxItem.GetMessage().GetCommand(), outboxItem.Position
 			}
 			u.Count++
-			return u.Count < countedParcels
+			return u.Count < countedOutboxItems
 		})
 		return gather(&room, &list, u)
 	})
@@ -53,7 +53,7 @@ func cloneBoth(a, b string) (_, _ string) {
 	return both[:len(a)], both[len(a):]
 }
 
-// Queues lists all the queues that are not empty, and reads none of their parcels.
+// Queues lists all the queues that are not empty, and reads none of their outbox items.
 func Queues(tables Reader) (queues []Queue, err error) {
 	err = guard(func() {
 		v := viewOf(tables)
@@ -65,8 +65,8 @@ func Queues(tables Reader) (queues []Queue, err error) {
 	return queues, err
 }
 
-// Front returns the first parcels of a queue, or nil if it is empty.
-func Front(tables Reader, of Queue) (front *pb.Parcels, err error) {
+// Front returns the first outbox items of a queue, or nil if it is empty.
+func Front(tables Reader, of Queue) (front *pb.OutboxItems, err error) {
 	err = guard(func() {
 		v, q := viewOf(tables), queue{of.From, toSubject, of.To}
 		if of.Key != "" {

@@ -14,28 +14,28 @@ import (
 func (v *view) unkept(q queue) *pb.UnkeptRow { return read[pb.UnkeptRow](v, q.key(unkeptTable)) }
 
 // noteUnkept adds a delivery to its queue's row. site is the receiver's, and may be nil.
-func (ob *outboxStore) noteUnkept(q queue, delivery []*pb.Parcel, site *pb.SiteRow) {
+func (ob *outboxStore) noteUnkept(q queue, delivery []*pb.OutboxItem, site *pb.SiteRow) {
 	forcings := forcingsAt(site, q.to)
 	row := borrowRow(&ob.rowReader, q.key(unkeptTable), &ob.spare.unkept)
 	if row == nil {
 		row = &pb.UnkeptRow{Era: site.GetEra(), Forcings: forcings}
 	}
 	row.Forcings = min(row.Forcings, forcings)
-	for _, parcel := range delivery {
-		row.Stretches = stretchTo(row.Stretches, parcel)
+	for _, outboxItem := range delivery {
+		row.Stretches = stretchTo(row.Stretches, outboxItem)
 	}
 	ob.write(q.key(unkeptTable), row)
 }
 
-// stretchTo adds a queue's next parcel to its stretches.
-func stretchTo(stretches []*pb.Unkept, parcel *pb.Parcel) []*pb.Unkept {
-	if n := len(stretches); n > 0 && sameStretch(stretches[n-1].Last, parcel) && stretches[n-1].Last.FirstSentIn == parcel.FirstSentIn {
-		*stretches[n-1].Last = pb.Parcel{Position: parcel.Position, Index: parcel.Index, Era: parcel.Era, Leaps: parcel.Leaps, FirstSentIn: parcel.FirstSentIn}
+// stretchTo adds a queue's next outbox item to its stretches.
+func stretchTo(stretches []*pb.Unkept, outboxItem *pb.OutboxItem) []*pb.Unkept {
+	if n := len(stretches); n > 0 && sameStretch(stretches[n-1].Last, outboxItem) && stretches[n-1].Last.FirstSentIn == outboxItem.FirstSentIn {
+		*stretches[n-1].Last = pb.OutboxItem{Position: outboxItem.Position, Index: outboxItem.Index, Era: outboxItem.Era, Leaps: outboxItem.Leaps, FirstSentIn: outboxItem.FirstSentIn}
 		return stretches
 	}
-	last := bare(parcel)
-	last.FirstSentIn = parcel.FirstSentIn
-	return append(stretches, &pb.Unkept{FirstPosition: parcel.Position, Last: last})
+	last := bare(outboxItem)
+	last.FirstSentIn = outboxItem.FirstSentIn
+	return append(stretches, &pb.Unkept{FirstPosition: outboxItem.Position, Last: last})
 }
 
 // hasGap takes a queue's row and that of its receiver's site. Either may be nil.
@@ -52,10 +52,10 @@ func (ob *outboxStore) closeGap(q queue, s *pb.Sending) {
 	}
 }
 
-// envelope is all but the parcels of a delivery to a subject.
-func (v *view) envelope(q queue) *pb.Parcels {
+// envelope is all but the outbox items of a delivery to a subject.
+func (v *view) envelope(q queue) *pb.OutboxItems {
 	site := v.site(SiteOf(q.to))
-	e := &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}, ToEra: site.GetEra(), ToForcings: new(forcingsAt(site, q.to))}
+	e := &pb.OutboxItems{From: q.from, Destination: &pb.OutboxItems_To{To: q.to}, ToEra: site.GetEra(), ToForcings: new(forcingsAt(site, q.to))}
 	e.Gap = site != nil && hasGap(q, v.unkept(q), site)
 	if !q.abroad() {
 		return e
@@ -69,8 +69,8 @@ func (v *view) envelope(q queue) *pb.Parcels {
 
 // Gap is a queue whose receiver may have lost messages that only the sender's journal has.
 type Gap struct {
-	// Envelope has no parcels.
-	Envelope *pb.Parcels
+	// Envelope has no outbox items.
+	Envelope *pb.OutboxItems
 	Unkept   *pb.UnkeptRow
 	Discards Discards
 }

@@ -21,7 +21,7 @@ func (rc *recovery) noteUnproven(d *draft) {
 		return
 	}
 	if _, found := rc.get(unprovenKey(d.head.subject)); !found {
-		rc.write(unprovenKey(d.head.subject), &pb.Parcel{Position: d.entry.Position, Era: rc.restored.GetEpochFloor(), Leaps: pb.Leaps(rc.term)})
+		rc.write(unprovenKey(d.head.subject), &pb.OutboxItem{Position: d.entry.Position, Era: rc.restored.GetEpochFloor(), Leaps: pb.Leaps(rc.term)})
 	}
 	if !rc.follows(unprovenCancelsAreWithdrawn) {
 		return
@@ -35,24 +35,24 @@ func (rc *recovery) noteUnproven(d *draft) {
 
 // cutUnproven is part of the marking, so the journal still ends with its unproven entries.
 func (rc *recovery) cutUnproven(h *head, again reecho) {
-	cut := read[pb.Parcel](rc.view, unprovenKey(h.subject))
+	cut := read[pb.OutboxItem](rc.view, unprovenKey(h.subject))
 	rc.remove(unprovenKey(h.subject))
 	cut.Index = uint32(h.position - cut.Position + 1)
 	cut.Leaps = max(pb.Leaps(rc.term), cut.Leaps+1) // A restore during the marking begins the terms anew.
 	cut.EchoMs, cut.EchoUntilUnixMs = again.echo.Fields()
 	rc.write(cutsKey(h.subject), &pb.Marks{Last: append(rc.cuts(h.subject), cut)})
-	for key, parcel := range rowsUnder[pb.Parcel](rc.view, parcelTable.of(h.subject).tag(toSubject)) {
-		if parcel.Position < cut.Position {
+	for key, outboxItem := range rowsUnder[pb.OutboxItem](rc.view, outboxItemTable.of(h.subject).tag(toSubject)) {
+		if outboxItem.Position < cut.Position {
 			continue
 		}
-		h.OutboxBytes -= int64(parcel.SizeVT())
-		parcel.Leaps = cut.Leaps
-		parcel.EchoMs, parcel.EchoUntilUnixMs = again.of(parcel)
-		h.OutboxBytes += int64(parcel.SizeVT())
+		h.OutboxBytes -= int64(outboxItem.SizeVT())
+		outboxItem.Leaps = cut.Leaps
+		outboxItem.EchoMs, outboxItem.EchoUntilUnixMs = again.of(outboxItem)
+		h.OutboxBytes += int64(outboxItem.SizeVT())
 		if queueAt([]byte(key)).abroad() {
 			h.rare().Leaps = cut.Leaps
 		}
-		rc.write(rowKey(key), parcel)
+		rc.write(rowKey(key), outboxItem)
 	}
 	rc.keepKeys(h, cut)
 	rc.withdrawCancels(h)
@@ -60,14 +60,14 @@ func (rc *recovery) cutUnproven(h *head, again reecho) {
 }
 
 // keepKeys turns the unclaims of unproven steps into claims, since the lost steps may have used those keys.
-func (rc *recovery) keepKeys(h *head, cut *pb.Parcel) {
+func (rc *recovery) keepKeys(h *head, cut *pb.OutboxItem) {
 	if !rc.follows(unprovenStepsFreeNoKeys) {
 		return
 	}
-	for key, parcel := range rowsUnder[pb.Parcel](rc.view, parcelTable.of(h.subject).tag(toKey)) {
-		if id := parcel.GetUnclaim(); id != "" && parcel.Position >= cut.Position {
-			parcel.Content = &pb.Parcel_Claim{Claim: id}
-			rc.write(rowKey(key), parcel)
+	for key, outboxItem := range rowsUnder[pb.OutboxItem](rc.view, outboxItemTable.of(h.subject).tag(toKey)) {
+		if id := outboxItem.GetUnclaim(); id != "" && outboxItem.Position >= cut.Position {
+			outboxItem.Content = &pb.OutboxItem_Claim{Claim: id}
+			rc.write(rowKey(key), outboxItem)
 		}
 	}
 }
@@ -110,7 +110,7 @@ func (s *commitmentStore) withdraw(h *head, settled *commitment.Record) {
 }
 
 // EchoOfMessages is the echo of an entry's messages, for sending them again from a journal with some cuts.
-func EchoOfMessages(entry *tesselv1.Entry, cuts []*pb.Parcel) Echo {
+func EchoOfMessages(entry *tesselv1.Entry, cuts []*pb.OutboxItem) Echo {
 	echo := EchoIn(entry)
 	for _, cut := range cuts {
 		if entry.Position >= cut.Position && entry.Position-cut.Position < uint64(cut.Index) {

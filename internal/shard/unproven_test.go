@@ -109,7 +109,7 @@ func afterAnUnsavedCancel(t *testing.T) *rig {
 func TestAnUnsavedCancelThatAnAbandonmentKeepsFreesNoKey(t *testing.T) {
 	r, freed := afterAnUnsavedCancel(t), map[string]bool{}
 	for _, front := range r.fronts() {
-		freed[front.GetKey()] = front.Parcels[0].GetUnclaim() != ""
+		freed[front.GetKey()] = front.OutboxItems[0].GetUnclaim() != ""
 	}
 	require.Equal(t, map[string]bool{"j": true, "k": false}, freed)
 	for _, id := range []string{"saved", "c"} {

@@ -81,11 +81,11 @@ const (
 
 // deferredTables has the tables that may lag behind a machine.
 var deferredTables = [256]owner{
-	subjectTable: keyIsSubject,
-	pendingTable: keyIsSubject,
-	requestTable: keyEndsWithLane,
-	queueTable:   keyStartsWithQueue,
-	parcelTable:  keyStartsWithQueue,
+	subjectTable:    keyIsSubject,
+	pendingTable:    keyIsSubject,
+	requestTable:    keyEndsWithLane,
+	queueTable:      keyStartsWithQueue,
+	outboxItemTable: keyStartsWithQueue,
 
 	commitmentTable: keyStartsWithSubject,
 	transientTable:  keyStartsWithSubject,
@@ -197,7 +197,7 @@ func (c *confined) Scan(from, to []byte, visit func(key, value []byte) bool) err
 // Unwritten reports whether the machine has changes that its tables lack.
 func (m *Machine) Unwritten() bool { return slices.ContainsFunc(m.deferrers, deferrer.unwritten) }
 
-// WriteBack brings some rows up to date, between two calls of ApplyDeferring. It reads nothing, and changes no trail.
+// WriteBack brings some rows up to date, between two calls of ApplyDeferring. It reads nothing, and changes no running checksum.
 func (m *Machine) WriteBack(tables Tables, scope Scope) error {
 	m.target = tables
 	defer func() { m.target = nil }()

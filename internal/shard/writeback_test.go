@@ -79,8 +79,8 @@ func (d *deferrer) query(q *pb.Query, scope shard.Scope) *pb.Answer {
 	return answer
 }
 
-// chores reads what a leader reads all the time.
-func (d *deferrer) chores() string {
+// tasks reads what a leader reads all the time.
+func (d *deferrer) tasks() string {
 	scope := shard.Scope{Pending: true, Recent: true}
 	require.NoError(d, d.machine.WriteBack(d.tables, scope))
 	pending, err := shard.Sweep(scope.Confine(d.tables), "", 100)
@@ -165,10 +165,10 @@ func requireWritingBackChangesNothing(t testing.TB, log [][]byte, random *rand.R
 		for _, d := range []*deferrer{never, some} {
 			got := d.catchUp(log[:i+1])
 			require.True(t, slices.EqualFunc(want, got, same), "batch %d: %v, not %v", i, got, want)
-			require.True(t, always.machine.Trail() == d.machine.Trail(), "batch %d: the trails differ", i)
+			require.True(t, always.machine.RunningSum() == d.machine.RunningSum(), "batch %d: the trails differ", i)
 		}
 		if random.IntN(8) == 0 {
-			require.Equal(t, always.chores(), some.chores(), "batch %d", i)
+			require.Equal(t, always.tasks(), some.tasks(), "batch %d", i)
 			require.Equal(t, always.queues(), some.queues(), "batch %d", i)
 		}
 		fresh := questionsAbout(batch, always.tables)
@@ -228,7 +228,7 @@ func TestWhenRowsAreWrittenBackChangesNothing(t *testing.T) {
 	require.Greater(t, fromMemory, len(logs))
 }
 
-// The replica that writes after every batch is held to the release's own verdicts, rows and trail elsewhere.
+// The replica that writes after every batch is held to the release's own verdicts, rows and running checksum elsewhere.
 func TestTheLastReleasesLogsGiveTheSameWhateverIsInMemory(t *testing.T) {
 	t.Parallel()
 	logs := slices.DeleteFunc(releasedTranscripts(t, "sixth"), func(log transcript) bool { return len(slices.Concat(log.Batches...)) > propertySeeds<<10 })
@@ -267,7 +267,7 @@ func TestALeadersChoresWriteNoCommitment(t *testing.T) {
 	r.ok(r.begin(job, runA, keyed("c", "k")))
 	d.follow(r)
 	before := d.tables.writes
-	require.Contains(t, d.chores(), job)
+	require.Contains(t, d.tasks(), job)
 	require.Equal(t, 1, d.tables.writes-before, "only that the subject has work")
 }
 
@@ -283,7 +283,7 @@ func TestTheTrailShowsAWrongHeadBeforeItIsWritten(t *testing.T) {
 	sound.follow(r)
 	wrong.follow(r)
 	require.True(t, wrong.machine.Unwritten())
-	require.NotEqual(t, sound.machine.Trail(), wrong.machine.Trail())
+	require.NotEqual(t, sound.machine.RunningSum(), wrong.machine.RunningSum())
 }
 
 func TestASuccessorLoadsTimersFromMemory(t *testing.T) {

@@ -26,7 +26,7 @@ const (
 	InDoubt
 	// Settled is fulfilled or cancelled, for good.
 	Settled
-	// Accepted is with the outside system, which will report on it. It keeps its release, but no run has that. It comes last since trails have these values.
+	// Accepted is with the outside system, which will report on it. It keeps its release, but no run has that. It comes last since running checksums have these values.
 	Accepted
 )
 

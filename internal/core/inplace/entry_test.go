@@ -98,8 +98,8 @@ type codec interface {
 
 func TestMailDecodesInPlaceAsItWouldAfresh(t *testing.T) {
 	random, mail, item, command := rand.New(rand.NewPCG(1, 2)), new(Mail), new(Item), new(pb.Command)
-	parcel := &pb.Parcel{Position: 3, Index: 1, Era: 5, Content: &pb.Parcel_Message{Message: &tesselv1.Message{To: "s/k/2", Command: "do", Data: []byte("x")}}}
-	front := &pb.Parcels{From: "s/k/1", Destination: &pb.Parcels_To{To: "s/k/2"}, Parcels: []*pb.Parcel{parcel, parcel}, ToEra: 2, ToForcings: new(uint64)}
+	outboxItem := &pb.OutboxItem{Position: 3, Index: 1, Era: 5, Content: &pb.OutboxItem_Message{Message: &tesselv1.Message{To: "s/k/2", Command: "do", Data: []byte("x")}}}
+	front := &pb.OutboxItems{From: "s/k/1", Destination: &pb.OutboxItems_To{To: "s/k/2"}, OutboxItems: []*pb.OutboxItem{outboxItem, outboxItem}, ToEra: 2, ToForcings: new(uint64)}
 	receipt := &pb.Delivered{From: "s/k/1", Destination: &pb.Delivered_To{To: "s/k/2"}, Position: 3, ToForcings: new(uint64(7))}
 	asCommand := func(encoded []byte) (codec, error) {
 		*command = pb.Command{}

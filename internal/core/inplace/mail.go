@@ -69,19 +69,19 @@ func firstField(encoded []byte) (f field, size int) {
 	return f, width + size
 }
 
-// Parcel is memory for one parcel after another.
-type Parcel struct {
-	parcel    pb.Parcel
-	asMessage pb.Parcel_Message
-	message   tesselv1.Message
+// OutboxItem is memory for one outbox item after another.
+type OutboxItem struct {
+	outboxItem pb.OutboxItem
+	asMessage  pb.OutboxItem_Message
+	message    tesselv1.Message
 }
 
 // Decode allocates nothing for a message.
-func (d *Parcel) Decode(encoded []byte) (*pb.Parcel, error) {
-	d.parcel = pb.Parcel{}
-	return &d.parcel, decodeBy(&d.parcel, encoded, []protowire.Number{3}, func(field) (bool, error) {
-		if d.parcel.Content == nil {
-			d.message, d.asMessage.Message, d.parcel.Content = tesselv1.Message{}, &d.message, &d.asMessage
+func (d *OutboxItem) Decode(encoded []byte) (*pb.OutboxItem, error) {
+	d.outboxItem = pb.OutboxItem{}
+	return &d.outboxItem, decodeBy(&d.outboxItem, encoded, []protowire.Number{3}, func(field) (bool, error) {
+		if d.outboxItem.Content == nil {
+			d.message, d.asMessage.Message, d.outboxItem.Content = tesselv1.Message{}, &d.message, &d.asMessage
 		}
 		return false, nil
 	})
@@ -89,10 +89,10 @@ func (d *Parcel) Decode(encoded []byte) (*pb.Parcel, error) {
 
 // Mail is memory for one command after another that delivers messages, or records that they were.
 type Mail struct {
-	asDeliver pb.Command_Deliver
-	front     pb.Parcels
-	frontTo   pb.Parcels_To
-	parcels   list[pb.Parcel, Parcel]
+	asDeliver   pb.Command_Deliver
+	front       pb.OutboxItems
+	frontTo     pb.OutboxItems_To
+	outboxItems list[pb.OutboxItem, OutboxItem]
 
 	asDelivered pb.Command_Delivered
 	receipt     pb.Delivered
@@ -112,7 +112,7 @@ func (d *Mail) Decode(command *pb.Command, encoded []byte) error {
 	switch f, size := firstField(encoded); {
 	case size != len(encoded):
 	case f.is(deliverField, protowire.BytesType):
-		d.front, d.asDeliver.Deliver, command.Command = pb.Parcels{}, &d.front, &d.asDeliver
+		d.front, d.asDeliver.Deliver, command.Command = pb.OutboxItems{}, &d.front, &d.asDeliver
 		return decodeBy(&d.front, f.value, []protowire.Number{2, 4, 430}, d.inFront)
 	case f.is(deliveredField, protowire.BytesType):
 		d.receipt, d.asDelivered.Delivered, command.Command = pb.Delivered{}, &d.receipt, &d.asDelivered
@@ -126,8 +126,8 @@ func (d *Mail) inFront(f field) (taken bool, _ error) {
 	case f.is(2, protowire.BytesType):
 		d.frontTo.To, front.Destination = textOf(f.value), &d.frontTo
 	case f.is(4, protowire.BytesType):
-		parcel, err := d.parcels.next(&front.Parcels).Decode(f.value)
-		front.Parcels = append(front.Parcels, parcel)
+		outboxItem, err := d.outboxItems.next(&front.OutboxItems).Decode(f.value)
+		front.OutboxItems = append(front.OutboxItems, outboxItem)
 		return true, err
 	case f.is(430, protowire.VarintType):
 		d.forcings, front.ToForcings = f.number, &d.forcings
@@ -216,10 +216,10 @@ type Unkept struct {
 
 type stretch struct {
 	unkept pb.Unkept
-	last   pb.Parcel
+	last   pb.OutboxItem
 }
 
-// Decode is for a row, whose stretches always have their last parcels.
+// Decode is for a row, whose stretches always have their last outbox items.
 func (d *Unkept) Decode(encoded []byte) (*pb.UnkeptRow, error) {
 	d.row = pb.UnkeptRow{}
 	return &d.row, decodeBy(&d.row, encoded, []protowire.Number{2}, func(f field) (bool, error) {

@@ -27,11 +27,11 @@ type BackupOrder_Stage int32
 
 const (
 	BackupOrder_STAGE_UNSPECIFIED BackupOrder_Stage = 0
-	// Carry no parcels.
+	// Carry no outbox items.
 	BackupOrder_HOLD BackupOrder_Stage = 1
 	// Say how far each shard has come, with all that was saved before.
 	BackupOrder_PIN BackupOrder_Stage = 2
-	// Carry parcels again, and vouch that none was carried since the hold.
+	// Carry outbox items again, and vouch that none was carried since the hold.
 	BackupOrder_RESUME BackupOrder_Stage = 3
 	// Send a copy of the live state. It follows the report.
 	BackupOrder_SEND_STATE    BackupOrder_Stage = 4
@@ -543,7 +543,7 @@ func (x *LogEntries) GetBatches() [][]byte {
 	return nil
 }
 
-// Cut says that the shards agree on every parcel, as the records before it leave them.
+// Cut says that the shards agree on every outbox item, as the records before it leave them.
 type Cut struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All that was saved before this is in the cut.
@@ -608,8 +608,8 @@ type ShardReport struct {
 	// The name of the last of those segments, which tells them from those of another history.
 	LastSegment string `protobuf:"bytes,410,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
 	// The sum of all that the replica had written at the index, or 0 before batch format 4.
-	Trail  uint64  `protobuf:"fixed64,420,opt,name=trail,proto3" json:"trail,omitempty"`
-	Moment *Moment `protobuf:"bytes,172,opt,name=moment,proto3" json:"moment,omitempty"`
+	RunningSum uint64  `protobuf:"fixed64,420,opt,name=running_sum,json=runningSum,proto3" json:"running_sum,omitempty"`
+	Moment     *Moment `protobuf:"bytes,172,opt,name=moment,proto3" json:"moment,omitempty"`
 	// The entries up to this one have expired, so a backup needs no segment of those.
 	Floor         uint64 `protobuf:"varint,173,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -681,9 +681,9 @@ func (x *ShardReport) GetLastSegment() string {
 	return ""
 }
 
-func (x *ShardReport) GetTrail() uint64 {
+func (x *ShardReport) GetRunningSum() uint64 {
 	if x != nil {
-		return x.Trail
+		return x.RunningSum
 	}
 	return 0
 }
@@ -1529,14 +1529,15 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\abatches\x18\x01 \x03(\fR\abatches\"l\n" +
 	"\x03Cut\x120\n" +
 	"\x05taken\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x123\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\"\x84\x02\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\"\x8f\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x1a\n" +
 	"\bsegments\x18\x03 \x01(\x04R\bsegments\x12\x1a\n" +
 	"\barchived\x18\x04 \x01(\x04R\barchived\x12\"\n" +
-	"\flast_segment\x18\x9a\x03 \x01(\tR\vlastSegment\x12\x15\n" +
-	"\x05trail\x18\xa4\x03 \x01(\x06R\x05trail\x125\n" +
+	"\flast_segment\x18\x9a\x03 \x01(\tR\vlastSegment\x12 \n" +
+	"\vrunning_sum\x18\xa4\x03 \x01(\x06R\n" +
+	"runningSum\x125\n" +
 	"\x06moment\x18\xac\x01 \x01(\v2\x16.tessel.cluster.MomentB\x04\xf8\xf3(\aR\x06moment\x12\x1b\n" +
 	"\x05floor\x18\xad\x01 \x01(\x04B\x04\xf8\xf3(\aR\x05floor\"\x88\x01\n" +
 	"\vSegmentPart\x12\x12\n" +

@@ -235,7 +235,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.Segments = m.Segments
 	r.Archived = m.Archived
 	r.LastSegment = m.LastSegment
-	r.Trail = m.Trail
+	r.RunningSum = m.RunningSum
 	r.Moment = m.Moment.CloneVT()
 	r.Floor = m.Floor
 	if len(m.unknownFields) > 0 {
@@ -1023,9 +1023,9 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Trail != 0 {
+	if m.RunningSum != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Trail))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunningSum))
 		i--
 		dAtA[i] = 0x1a
 		i--
@@ -2056,7 +2056,7 @@ func (m *ShardReport) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Trail != 0 {
+	if m.RunningSum != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -3663,13 +3663,13 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 420:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Trail", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningSum", wireType)
 			}
-			m.Trail = 0
+			m.RunningSum = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Trail = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RunningSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -7023,13 +7023,13 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 420:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Trail", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningSum", wireType)
 			}
-			m.Trail = 0
+			m.RunningSum = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Trail = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RunningSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

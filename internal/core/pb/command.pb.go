@@ -586,7 +586,7 @@ func (x *Command) GetTakeover() *Takeover {
 	return nil
 }
 
-func (x *Command) GetDeliver() *Parcels {
+func (x *Command) GetDeliver() *OutboxItems {
 	if x != nil {
 		if x, ok := x.Command.(*Command_Deliver); ok {
 			return x.Deliver
@@ -840,8 +840,8 @@ type Command_Takeover struct {
 }
 
 type Command_Deliver struct {
-	// To the shard of the parcels' receiver or key.
-	Deliver *Parcels `protobuf:"bytes,7,opt,name=deliver,proto3,oneof"`
+	// To the shard of the outbox items' receiver or key.
+	Deliver *OutboxItems `protobuf:"bytes,7,opt,name=deliver,proto3,oneof"`
 }
 
 type Command_Delivered struct {
@@ -2195,51 +2195,51 @@ func (x *Takeover) GetSilentRuns() []uint64 {
 	return nil
 }
 
-// Parcels is the front of one of a subject's outgoing queues. It has one queue
+// OutboxItems is the front of one of a subject's outgoing queues. It has one queue
 // for each subject that it writes to, and one for each key that it claims.
-type Parcels struct {
+type OutboxItems struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// Types that are valid to be assigned to Destination:
 	//
-	//	*Parcels_To
-	//	*Parcels_Key
-	Destination isParcels_Destination `protobuf_oneof:"destination"`
-	Parcels     []*Parcel             `protobuf:"bytes,4,rep,name=parcels,proto3" json:"parcels,omitempty"`
+	//	*OutboxItems_To
+	//	*OutboxItems_Key
+	Destination isOutboxItems_Destination `protobuf_oneof:"destination"`
+	OutboxItems []*OutboxItem             `protobuf:"bytes,4,rep,name=outbox_items,json=outboxItems,proto3" json:"outbox_items,omitempty"`
 	// To another site: the era that the sender believes it to be in. A site of any other takes nothing.
 	ToEra uint64 `protobuf:"varint,170,opt,name=to_era,json=toEra,proto3" json:"to_era,omitempty"`
 	// To another site: the epoch floor of the shard that sends, and where the sender's journal went on after each restore.
 	FromFloor uint64      `protobuf:"varint,220,opt,name=from_floor,json=fromFloor,proto3" json:"from_floor,omitempty"`
 	FromEras  []*EraStart `protobuf:"bytes,221,rep,name=from_eras,json=fromEras,proto3" json:"from_eras,omitempty"`
-	// To another site: earlier parcels, which only the sender's journal still has, may have to go first.
-	// With no parcels, this asks for the receiver's marks.
+	// To another site: earlier outbox items, which only the sender's journal still has, may have to go first.
+	// With no outbox items, this asks for the receiver's marks.
 	Gap bool `protobuf:"varint,222,opt,name=gap,proto3" json:"gap,omitempty"`
-	// For a key: what its holder's shard has said, since these parcels were saved. No claim is denied without it.
+	// For a key: what its holder's shard has said, since these outbox items were saved. No claim is denied without it.
 	Holder *HolderWord `protobuf:"bytes,200,opt,name=holder,proto3" json:"holder,omitempty"`
 	// For a subject: the forcings that the sender believes its shard to have had. A shard with any others takes nothing.
 	ToForcings *uint64 `protobuf:"varint,430,opt,name=to_forcings,json=toForcings,proto3,oneof" json:"to_forcings,omitempty"`
 	// For a subject: where the sender's journal went on after each forced recovery.
-	FromCuts []*Parcel `protobuf:"bytes,431,rep,name=from_cuts,json=fromCuts,proto3" json:"from_cuts,omitempty"`
+	FromCuts []*OutboxItem `protobuf:"bytes,431,rep,name=from_cuts,json=fromCuts,proto3" json:"from_cuts,omitempty"`
 	// To another site: how far the shard that sends has come.
 	FromMoment    *Moment `protobuf:"bytes,172,opt,name=from_moment,json=fromMoment,proto3" json:"from_moment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Parcels) Reset() {
-	*x = Parcels{}
+func (x *OutboxItems) Reset() {
+	*x = OutboxItems{}
 	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Parcels) String() string {
+func (x *OutboxItems) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Parcels) ProtoMessage() {}
+func (*OutboxItems) ProtoMessage() {}
 
-func (x *Parcels) ProtoReflect() protoreflect.Message {
+func (x *OutboxItems) ProtoReflect() protoreflect.Message {
 	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2251,124 +2251,124 @@ func (x *Parcels) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Parcels.ProtoReflect.Descriptor instead.
-func (*Parcels) Descriptor() ([]byte, []int) {
+// Deprecated: Use OutboxItems.ProtoReflect.Descriptor instead.
+func (*OutboxItems) Descriptor() ([]byte, []int) {
 	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *Parcels) GetFrom() string {
+func (x *OutboxItems) GetFrom() string {
 	if x != nil {
 		return x.From
 	}
 	return ""
 }
 
-func (x *Parcels) GetDestination() isParcels_Destination {
+func (x *OutboxItems) GetDestination() isOutboxItems_Destination {
 	if x != nil {
 		return x.Destination
 	}
 	return nil
 }
 
-func (x *Parcels) GetTo() string {
+func (x *OutboxItems) GetTo() string {
 	if x != nil {
-		if x, ok := x.Destination.(*Parcels_To); ok {
+		if x, ok := x.Destination.(*OutboxItems_To); ok {
 			return x.To
 		}
 	}
 	return ""
 }
 
-func (x *Parcels) GetKey() string {
+func (x *OutboxItems) GetKey() string {
 	if x != nil {
-		if x, ok := x.Destination.(*Parcels_Key); ok {
+		if x, ok := x.Destination.(*OutboxItems_Key); ok {
 			return x.Key
 		}
 	}
 	return ""
 }
 
-func (x *Parcels) GetParcels() []*Parcel {
+func (x *OutboxItems) GetOutboxItems() []*OutboxItem {
 	if x != nil {
-		return x.Parcels
+		return x.OutboxItems
 	}
 	return nil
 }
 
-func (x *Parcels) GetToEra() uint64 {
+func (x *OutboxItems) GetToEra() uint64 {
 	if x != nil {
 		return x.ToEra
 	}
 	return 0
 }
 
-func (x *Parcels) GetFromFloor() uint64 {
+func (x *OutboxItems) GetFromFloor() uint64 {
 	if x != nil {
 		return x.FromFloor
 	}
 	return 0
 }
 
-func (x *Parcels) GetFromEras() []*EraStart {
+func (x *OutboxItems) GetFromEras() []*EraStart {
 	if x != nil {
 		return x.FromEras
 	}
 	return nil
 }
 
-func (x *Parcels) GetGap() bool {
+func (x *OutboxItems) GetGap() bool {
 	if x != nil {
 		return x.Gap
 	}
 	return false
 }
 
-func (x *Parcels) GetHolder() *HolderWord {
+func (x *OutboxItems) GetHolder() *HolderWord {
 	if x != nil {
 		return x.Holder
 	}
 	return nil
 }
 
-func (x *Parcels) GetToForcings() uint64 {
+func (x *OutboxItems) GetToForcings() uint64 {
 	if x != nil && x.ToForcings != nil {
 		return *x.ToForcings
 	}
 	return 0
 }
 
-func (x *Parcels) GetFromCuts() []*Parcel {
+func (x *OutboxItems) GetFromCuts() []*OutboxItem {
 	if x != nil {
 		return x.FromCuts
 	}
 	return nil
 }
 
-func (x *Parcels) GetFromMoment() *Moment {
+func (x *OutboxItems) GetFromMoment() *Moment {
 	if x != nil {
 		return x.FromMoment
 	}
 	return nil
 }
 
-type isParcels_Destination interface {
-	isParcels_Destination()
+type isOutboxItems_Destination interface {
+	isOutboxItems_Destination()
 }
 
-type Parcels_To struct {
+type OutboxItems_To struct {
 	To string `protobuf:"bytes,2,opt,name=to,proto3,oneof"`
 }
 
-type Parcels_Key struct {
+type OutboxItems_Key struct {
 	Key string `protobuf:"bytes,3,opt,name=key,proto3,oneof"`
 }
 
-func (*Parcels_To) isParcels_Destination() {}
+func (*OutboxItems_To) isOutboxItems_Destination() {}
 
-func (*Parcels_Key) isParcels_Destination() {}
+func (*OutboxItems_Key) isOutboxItems_Destination() {}
 
 // Claims asks for many keys at once. Its lists have one element for each claim.
-// A claim that cannot be granted changes nothing, and gets its verdict when it comes again as a parcel.
+// A claim that cannot be granted changes nothing, and gets its verdict when it comes again as an outbox item.
 type Claims struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -2558,7 +2558,7 @@ type EraStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Floor uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
 	After uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	// Those of the last parcel to another site in the era before. The journal lacks the entry of one with more.
+	// Those of the last outbox item to another site in the era before. The journal lacks the entry of one with more.
 	Leaps         uint64 `protobuf:"varint,3,opt,name=leaps,proto3" json:"leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2618,15 +2618,15 @@ func (x *EraStart) GetLeaps() uint64 {
 // Marks is what a receiver keeps of a sender in another site.
 type Marks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last parcel that it took of each era and count of leaps, without its content.
-	Last []*Parcel `protobuf:"bytes,1,rep,name=last,proto3" json:"last,omitempty"`
+	// The last outbox item that it took of each era and count of leaps, without its content.
+	Last []*OutboxItem `protobuf:"bytes,1,rep,name=last,proto3" json:"last,omitempty"`
 	// The highest from_floor that it has met. No earlier site of the sender's delivers any more.
 	FromFloor uint64 `protobuf:"varint,2,opt,name=from_floor,json=fromFloor,proto3" json:"from_floor,omitempty"`
 	// Eras below this one count as taken whole, since a version that kept one mark has forgotten theirs.
 	OldestEra uint64 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"`
 	// Only in an answer: as in Restoration.
 	AfterUpgrade bool `protobuf:"varint,4,opt,name=after_upgrade,json=afterUpgrade,proto3" json:"after_upgrade,omitempty"`
-	// Only in an answer: the sender is of the same site, so a mark stands for every parcel before it too.
+	// Only in an answer: the sender is of the same site, so a mark stands for every outbox item before it too.
 	Single        bool `protobuf:"varint,430,opt,name=single,proto3" json:"single,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2662,7 +2662,7 @@ func (*Marks) Descriptor() ([]byte, []int) {
 	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{23}
 }
 
-func (x *Marks) GetLast() []*Parcel {
+func (x *Marks) GetLast() []*OutboxItem {
 	if x != nil {
 		return x.Last
 	}
@@ -2697,23 +2697,23 @@ func (x *Marks) GetSingle() bool {
 	return false
 }
 
-type Parcel struct {
+type OutboxItem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's entry, and the parcel's place in it. In a cut, the index counts the unproven entries that were kept from there.
+	// The sender's entry, and the outbox item's place in it. In a cut, the index counts the unproven entries that were kept from there.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Index    uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//
-	//	*Parcel_Message
-	//	*Parcel_Claim
-	//	*Parcel_Unclaim
-	Content isParcel_Content `protobuf_oneof:"content"`
+	//	*OutboxItem_Message
+	//	*OutboxItem_Claim
+	//	*OutboxItem_Unclaim
+	Content isOutboxItem_Content `protobuf_oneof:"content"`
 	// The epoch floor of the sender's shard. A restore raises it, and so tells a position from its earlier use.
 	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
 	// As in tessel.v1.Entry, for the step that handles the message.
 	EchoMs          uint64 `protobuf:"varint,41,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	EchoUntilUnixMs int64  `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
-	// To another site: that site's era when the parcel first set out. It may have been taken then, and forgotten.
+	// To another site: that site's era when the outbox item first set out. It may have been taken then, and forgotten.
 	FirstSentIn uint64 `protobuf:"varint,170,opt,name=first_sent_in,json=firstSentIn,proto3" json:"first_sent_in,omitempty"`
 	// Rises when the sender's shard is forced to go on without saved steps, and so uses their positions again.
 	Leaps uint64 `protobuf:"varint,220,opt,name=leaps,proto3" json:"leaps,omitempty"`
@@ -2729,20 +2729,20 @@ type Parcel struct {
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *Parcel) Reset() {
-	*x = Parcel{}
+func (x *OutboxItem) Reset() {
+	*x = OutboxItem{}
 	mi := &file_tessel_cluster_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Parcel) String() string {
+func (x *OutboxItem) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Parcel) ProtoMessage() {}
+func (*OutboxItem) ProtoMessage() {}
 
-func (x *Parcel) ProtoReflect() protoreflect.Message {
+func (x *OutboxItem) ProtoReflect() protoreflect.Message {
 	mi := &file_tessel_cluster_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2754,147 +2754,147 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
-func (*Parcel) Descriptor() ([]byte, []int) {
+// Deprecated: Use OutboxItem.ProtoReflect.Descriptor instead.
+func (*OutboxItem) Descriptor() ([]byte, []int) {
 	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *Parcel) GetPosition() uint64 {
+func (x *OutboxItem) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
 	}
 	return 0
 }
 
-func (x *Parcel) GetIndex() uint32 {
+func (x *OutboxItem) GetIndex() uint32 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *Parcel) GetContent() isParcel_Content {
+func (x *OutboxItem) GetContent() isOutboxItem_Content {
 	if x != nil {
 		return x.Content
 	}
 	return nil
 }
 
-func (x *Parcel) GetMessage() *tesselv1.Message {
+func (x *OutboxItem) GetMessage() *tesselv1.Message {
 	if x != nil {
-		if x, ok := x.Content.(*Parcel_Message); ok {
+		if x, ok := x.Content.(*OutboxItem_Message); ok {
 			return x.Message
 		}
 	}
 	return nil
 }
 
-func (x *Parcel) GetClaim() string {
+func (x *OutboxItem) GetClaim() string {
 	if x != nil {
-		if x, ok := x.Content.(*Parcel_Claim); ok {
+		if x, ok := x.Content.(*OutboxItem_Claim); ok {
 			return x.Claim
 		}
 	}
 	return ""
 }
 
-func (x *Parcel) GetUnclaim() string {
+func (x *OutboxItem) GetUnclaim() string {
 	if x != nil {
-		if x, ok := x.Content.(*Parcel_Unclaim); ok {
+		if x, ok := x.Content.(*OutboxItem_Unclaim); ok {
 			return x.Unclaim
 		}
 	}
 	return ""
 }
 
-func (x *Parcel) GetEra() uint64 {
+func (x *OutboxItem) GetEra() uint64 {
 	if x != nil {
 		return x.Era
 	}
 	return 0
 }
 
-func (x *Parcel) GetEchoMs() uint64 {
+func (x *OutboxItem) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
 	}
 	return 0
 }
 
-func (x *Parcel) GetEchoUntilUnixMs() int64 {
+func (x *OutboxItem) GetEchoUntilUnixMs() int64 {
 	if x != nil {
 		return x.EchoUntilUnixMs
 	}
 	return 0
 }
 
-func (x *Parcel) GetFirstSentIn() uint64 {
+func (x *OutboxItem) GetFirstSentIn() uint64 {
 	if x != nil {
 		return x.FirstSentIn
 	}
 	return 0
 }
 
-func (x *Parcel) GetLeaps() uint64 {
+func (x *OutboxItem) GetLeaps() uint64 {
 	if x != nil {
 		return x.Leaps
 	}
 	return 0
 }
 
-func (x *Parcel) GetLostSinceUnixMs() int64 {
+func (x *OutboxItem) GetLostSinceUnixMs() int64 {
 	if x != nil {
 		return x.LostSinceUnixMs
 	}
 	return 0
 }
 
-func (x *Parcel) GetResumed() bool {
+func (x *OutboxItem) GetResumed() bool {
 	if x != nil {
 		return x.Resumed
 	}
 	return false
 }
 
-func (x *Parcel) GetWrittenUnixMs() int64 {
+func (x *OutboxItem) GetWrittenUnixMs() int64 {
 	if x != nil {
 		return x.WrittenUnixMs
 	}
 	return 0
 }
 
-func (x *Parcel) GetSettlesSoundly() bool {
+func (x *OutboxItem) GetSettlesSoundly() bool {
 	if x != nil {
 		return x.SettlesSoundly
 	}
 	return false
 }
 
-type isParcel_Content interface {
-	isParcel_Content()
+type isOutboxItem_Content interface {
+	isOutboxItem_Content()
 }
 
-type Parcel_Message struct {
+type OutboxItem_Message struct {
 	Message *tesselv1.Message `protobuf:"bytes,3,opt,name=message,proto3,oneof"`
 }
 
-type Parcel_Claim struct {
+type OutboxItem_Claim struct {
 	// The id of the commitment that wants the key.
 	Claim string `protobuf:"bytes,4,opt,name=claim,proto3,oneof"`
 }
 
-type Parcel_Unclaim struct {
+type OutboxItem_Unclaim struct {
 	// The id of the commitment that gives it up.
 	Unclaim string `protobuf:"bytes,5,opt,name=unclaim,proto3,oneof"`
 }
 
-func (*Parcel_Message) isParcel_Content() {}
+func (*OutboxItem_Message) isOutboxItem_Content() {}
 
-func (*Parcel_Claim) isParcel_Content() {}
+func (*OutboxItem_Claim) isOutboxItem_Content() {}
 
-func (*Parcel_Unclaim) isParcel_Content() {}
+func (*OutboxItem_Unclaim) isOutboxItem_Content() {}
 
-// Delivered takes parcels off their queue.
+// Delivered takes outbox items off their queue.
 type Delivered struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -2903,13 +2903,13 @@ type Delivered struct {
 	//	*Delivered_To
 	//	*Delivered_Key
 	Destination isDelivered_Destination `protobuf_oneof:"destination"`
-	// The last parcel that the other shard took.
+	// The last outbox item that the other shard took.
 	Position uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	Index    uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	Verdicts []*tesselv1.KeyVerdict `protobuf:"bytes,6,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	// The parcels' to_era.
+	// The outbox items' to_era.
 	ToEra uint64 `protobuf:"varint,170,opt,name=to_era,json=toEra,proto3" json:"to_era,omitempty"`
-	// The parcels' to_forcings.
+	// The outbox items' to_forcings.
 	ToForcings *uint64 `protobuf:"varint,430,opt,name=to_forcings,json=toForcings,proto3,oneof" json:"to_forcings,omitempty"`
 	// If they had a from_moment: how far the shard that took them has come.
 	ToMoment      *Moment `protobuf:"bytes,172,opt,name=to_moment,json=toMoment,proto3" json:"to_moment,omitempty"`
@@ -3048,9 +3048,9 @@ type Result struct {
 	Holder string `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
 	// For a Post of a request, and with DUPLICATE: how the request stands.
 	Receipt *tesselv1.Receipt `protobuf:"bytes,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	// For Parcels: what to tell the shard that sent them.
+	// For OutboxItems: what to tell the shard that sent them.
 	Delivered *Delivered `protobuf:"bytes,6,opt,name=delivered,proto3" json:"delivered,omitempty"`
-	// For Parcels that are refused: the first is a claim, which needs this holder's word.
+	// For OutboxItems that are refused: the first is a claim, which needs this holder's word.
 	Contested *KeyHolder `protobuf:"bytes,200,opt,name=contested,proto3" json:"contested,omitempty"`
 	// For Claims, in their order.
 	Granted []bool `protobuf:"varint,202,rep,packed,name=granted,proto3" json:"granted,omitempty"`
@@ -3085,7 +3085,7 @@ type Result struct {
 	Lacks []*Excerpt `protobuf:"bytes,160,rep,name=lacks,proto3" json:"lacks,omitempty"`
 	// The same for Claims that need a Finding.
 	LacksFinding bool `protobuf:"varint,260,opt,name=lacks_finding,json=lacksFinding,proto3" json:"lacks_finding,omitempty"`
-	// For Parcels that ask for them.
+	// For OutboxItems that ask for them.
 	Marks *Marks `protobuf:"bytes,220,opt,name=marks,proto3" json:"marks,omitempty"`
 	// With FENCED and RUN_ENDED: another run of the same tractor ended this one.
 	Rebooted bool `protobuf:"varint,330,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
@@ -3359,19 +3359,19 @@ func (x *Result) GetMoreToDiscard() bool {
 	return false
 }
 
-// Sending tells a shard the era of another site, and which parcels are about to set out for it.
+// Sending tells a shard the era of another site, and which outbox items are about to set out for it.
 type Sending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Era   uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
-	// A queue, if any, and the last of those parcels.
+	// A queue, if any, and the last of those outbox items.
 	From     string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	To       string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
 	Position uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
 	Index    uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
-	// In place of parcels: the site has, in this era, all that has left that queue and is no longer kept.
+	// In place of outbox items: the site has, in this era, all that has left that queue and is no longer kept.
 	GapClosed bool `protobuf:"varint,220,opt,name=gap_closed,json=gapClosed,proto3" json:"gap_closed,omitempty"`
-	// In place of parcels.
+	// In place of outbox items.
 	Search *Search `protobuf:"bytes,340,opt,name=search,proto3" json:"search,omitempty"`
 	// With gap_closed: the forcings of the receiver's shard.
 	ToForcings uint64 `protobuf:"varint,430,opt,name=to_forcings,json=toForcings,proto3" json:"to_forcings,omitempty"`
@@ -3622,12 +3622,12 @@ func (x *FoundQueue) GetStretches() []*Unkept {
 	return nil
 }
 
-// Unkept is a stretch of the messages to one receiver, whose parcels have one era and one count of leaps.
+// Unkept is a stretch of the messages to one receiver, whose outbox items have one era and one count of leaps.
 type Unkept struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	// Without its content.
-	Last          *Parcel `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	Last          *OutboxItem `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3669,7 +3669,7 @@ func (x *Unkept) GetFirstPosition() uint64 {
 	return 0
 }
 
-func (x *Unkept) GetLast() *Parcel {
+func (x *Unkept) GetLast() *OutboxItem {
 	if x != nil {
 		return x.Last
 	}
@@ -3771,15 +3771,15 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\x8d\x0e\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\x91\x0e\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
 	"\x04post\x18\x03 \x01(\v2\x14.tessel.cluster.PostH\x00R\x04post\x123\n" +
 	"\aconfirm\x18\x04 \x01(\v2\x17.tessel.cluster.ConfirmH\x00R\aconfirm\x12-\n" +
 	"\x05fence\x18\x05 \x01(\v2\x15.tessel.cluster.FenceH\x00R\x05fence\x126\n" +
-	"\btakeover\x18\x06 \x01(\v2\x18.tessel.cluster.TakeoverH\x00R\btakeover\x123\n" +
-	"\adeliver\x18\a \x01(\v2\x17.tessel.cluster.ParcelsH\x00R\adeliver\x129\n" +
+	"\btakeover\x18\x06 \x01(\v2\x18.tessel.cluster.TakeoverH\x00R\btakeover\x127\n" +
+	"\adeliver\x18\a \x01(\v2\x1b.tessel.cluster.OutboxItemsH\x00R\adeliver\x129\n" +
 	"\tdelivered\x18\b \x01(\v2\x19.tessel.cluster.DeliveredH\x00R\tdelivered\x126\n" +
 	"\x06claims\x18\r \x01(\v2\x16.tessel.cluster.ClaimsB\x04\xf8\xf3(\x05H\x00R\x06claims\x12C\n" +
 	"\fserver_state\x18\t \x01(\v2\x1e.tessel.cluster.SetServerStateH\x00R\vserverState\x120\n" +
@@ -3911,12 +3911,12 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\aunnamed\x18\t \x01(\x06R\aunnamed\x120\n" +
 	"\x04seen\x18\xf0\x01 \x01(\v2\x1b.tessel.cluster.WhereaboutsR\x04seen\x12 \n" +
 	"\vsilent_runs\x18\xf1\x01 \x03(\x06R\n" +
-	"silentRuns\"\xe9\x03\n" +
-	"\aParcels\x12\x12\n" +
+	"silentRuns\"\xfe\x03\n" +
+	"\vOutboxItems\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
-	"\x03key\x18\x03 \x01(\tH\x00R\x03key\x120\n" +
-	"\aparcels\x18\x04 \x03(\v2\x16.tessel.cluster.ParcelR\aparcels\x12\x16\n" +
+	"\x03key\x18\x03 \x01(\tH\x00R\x03key\x12=\n" +
+	"\foutbox_items\x18\x04 \x03(\v2\x1a.tessel.cluster.OutboxItemR\voutboxItems\x12\x16\n" +
 	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEra\x12\x1e\n" +
 	"\n" +
 	"from_floor\x18\xdc\x01 \x01(\x04R\tfromFloor\x126\n" +
@@ -3924,8 +3924,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x03gap\x18\xde\x01 \x01(\bR\x03gap\x123\n" +
 	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordR\x06holder\x12%\n" +
 	"\vto_forcings\x18\xae\x03 \x01(\x04H\x01R\n" +
-	"toForcings\x88\x01\x01\x124\n" +
-	"\tfrom_cuts\x18\xaf\x03 \x03(\v2\x16.tessel.cluster.ParcelR\bfromCuts\x12>\n" +
+	"toForcings\x88\x01\x01\x128\n" +
+	"\tfrom_cuts\x18\xaf\x03 \x03(\v2\x1a.tessel.cluster.OutboxItemR\bfromCuts\x12>\n" +
 	"\vfrom_moment\x18\xac\x01 \x01(\v2\x16.tessel.cluster.MomentB\x04\xf8\xf3(\aR\n" +
 	"fromMomentB\r\n" +
 	"\vdestinationB\x0e\n" +
@@ -3948,16 +3948,17 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bEraStart\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05leaps\x18\x03 \x01(\x04R\x05leaps\"\xaf\x01\n" +
-	"\x05Marks\x12*\n" +
-	"\x04last\x18\x01 \x03(\v2\x16.tessel.cluster.ParcelR\x04last\x12\x1d\n" +
+	"\x05leaps\x18\x03 \x01(\x04R\x05leaps\"\xb3\x01\n" +
+	"\x05Marks\x12.\n" +
+	"\x04last\x18\x01 \x03(\v2\x1a.tessel.cluster.OutboxItemR\x04last\x12\x1d\n" +
 	"\n" +
 	"from_floor\x18\x02 \x01(\x04R\tfromFloor\x12\x1d\n" +
 	"\n" +
 	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x12#\n" +
 	"\rafter_upgrade\x18\x04 \x01(\bR\fafterUpgrade\x12\x17\n" +
-	"\x06single\x18\xae\x03 \x01(\bR\x06single\"\xe6\x03\n" +
-	"\x06Parcel\x12\x1a\n" +
+	"\x06single\x18\xae\x03 \x01(\bR\x06single\"\xea\x03\n" +
+	"\n" +
+	"OutboxItem\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12.\n" +
 	"\amessage\x18\x03 \x01(\v2\x12.tessel.v1.MessageH\x00R\amessage\x12\x16\n" +
@@ -4046,10 +4047,10 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"FoundQueue\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x124\n" +
-	"\tstretches\x18\x03 \x03(\v2\x16.tessel.cluster.UnkeptR\tstretches\"[\n" +
+	"\tstretches\x18\x03 \x03(\v2\x16.tessel.cluster.UnkeptR\tstretches\"_\n" +
 	"\x06Unkept\x12%\n" +
-	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12*\n" +
-	"\x04last\x18\x02 \x01(\v2\x16.tessel.cluster.ParcelR\x04last\"\x8a\x01\n" +
+	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12.\n" +
+	"\x04last\x18\x02 \x01(\v2\x1a.tessel.cluster.OutboxItemR\x04last\"\x8a\x01\n" +
 	"\x0fDiscardMessages\x12;\n" +
 	"\arequest\x18\x01 \x01(\v2!.tessel.v1.DiscardMessagesRequestR\arequest\x124\n" +
 	"\bvalidity\x18\x02 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity:\x04\xf8\xf3(\a*`\n" +
@@ -4096,13 +4097,13 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Fence)(nil),                            // 16: tessel.cluster.Fence
 	(*FireTimer)(nil),                        // 17: tessel.cluster.FireTimer
 	(*Takeover)(nil),                         // 18: tessel.cluster.Takeover
-	(*Parcels)(nil),                          // 19: tessel.cluster.Parcels
+	(*OutboxItems)(nil),                      // 19: tessel.cluster.OutboxItems
 	(*Claims)(nil),                           // 20: tessel.cluster.Claims
 	(*KeyHolder)(nil),                        // 21: tessel.cluster.KeyHolder
 	(*HolderWord)(nil),                       // 22: tessel.cluster.HolderWord
 	(*EraStart)(nil),                         // 23: tessel.cluster.EraStart
 	(*Marks)(nil),                            // 24: tessel.cluster.Marks
-	(*Parcel)(nil),                           // 25: tessel.cluster.Parcel
+	(*OutboxItem)(nil),                       // 25: tessel.cluster.OutboxItem
 	(*Delivered)(nil),                        // 26: tessel.cluster.Delivered
 	(*Result)(nil),                           // 27: tessel.cluster.Result
 	(*Sending)(nil),                          // 28: tessel.cluster.Sending
@@ -4155,7 +4156,7 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	15, // 10: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
 	16, // 11: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
 	18, // 12: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	19, // 13: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	19, // 13: tessel.cluster.Command.deliver:type_name -> tessel.cluster.OutboxItems
 	26, // 14: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
 	20, // 15: tessel.cluster.Command.claims:type_name -> tessel.cluster.Claims
 	37, // 16: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
@@ -4192,14 +4193,14 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	53, // 47: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
 	54, // 48: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
 	11, // 49: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	25, // 50: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	23, // 51: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	22, // 52: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	25, // 53: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
-	55, // 54: tessel.cluster.Parcels.from_moment:type_name -> tessel.cluster.Moment
+	25, // 50: tessel.cluster.OutboxItems.outbox_items:type_name -> tessel.cluster.OutboxItem
+	23, // 51: tessel.cluster.OutboxItems.from_eras:type_name -> tessel.cluster.EraStart
+	22, // 52: tessel.cluster.OutboxItems.holder:type_name -> tessel.cluster.HolderWord
+	25, // 53: tessel.cluster.OutboxItems.from_cuts:type_name -> tessel.cluster.OutboxItem
+	55, // 54: tessel.cluster.OutboxItems.from_moment:type_name -> tessel.cluster.Moment
 	21, // 55: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	25, // 56: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	56, // 57: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	25, // 56: tessel.cluster.Marks.last:type_name -> tessel.cluster.OutboxItem
+	56, // 57: tessel.cluster.OutboxItem.message:type_name -> tessel.v1.Message
 	57, // 58: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
 	55, // 59: tessel.cluster.Delivered.to_moment:type_name -> tessel.cluster.Moment
 	0,  // 60: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
@@ -4215,7 +4216,7 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	29, // 70: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
 	30, // 71: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
 	31, // 72: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	25, // 73: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	25, // 73: tessel.cluster.Unkept.last:type_name -> tessel.cluster.OutboxItem
 	62, // 74: tessel.cluster.DiscardMessages.request:type_name -> tessel.v1.DiscardMessagesRequest
 	14, // 75: tessel.cluster.DiscardMessages.validity:type_name -> tessel.cluster.Validity
 	76, // [76:76] is the sub-list for method output_type
@@ -4273,13 +4274,13 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_RoomRule)(nil),
 	}
 	file_tessel_cluster_command_proto_msgTypes[18].OneofWrappers = []any{
-		(*Parcels_To)(nil),
-		(*Parcels_Key)(nil),
+		(*OutboxItems_To)(nil),
+		(*OutboxItems_Key)(nil),
 	}
 	file_tessel_cluster_command_proto_msgTypes[24].OneofWrappers = []any{
-		(*Parcel_Message)(nil),
-		(*Parcel_Claim)(nil),
-		(*Parcel_Unclaim)(nil),
+		(*OutboxItem_Message)(nil),
+		(*OutboxItem_Claim)(nil),
+		(*OutboxItem_Unclaim)(nil),
 	}
 	file_tessel_cluster_command_proto_msgTypes[25].OneofWrappers = []any{
 		(*Delivered_To)(nil),

@@ -843,11 +843,11 @@ func (m *Takeover) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Parcels) CloneVT() *Parcels {
+func (m *OutboxItems) CloneVT() *OutboxItems {
 	if m == nil {
-		return (*Parcels)(nil)
+		return (*OutboxItems)(nil)
 	}
-	r := new(Parcels)
+	r := new(OutboxItems)
 	r.From = m.From
 	r.ToEra = m.ToEra
 	r.FromFloor = m.FromFloor
@@ -855,14 +855,16 @@ func (m *Parcels) CloneVT() *Parcels {
 	r.Holder = m.Holder.CloneVT()
 	r.FromMoment = m.FromMoment.CloneVT()
 	if m.Destination != nil {
-		r.Destination = m.Destination.(interface{ CloneVT() isParcels_Destination }).CloneVT()
+		r.Destination = m.Destination.(interface {
+			CloneVT() isOutboxItems_Destination
+		}).CloneVT()
 	}
-	if rhs := m.Parcels; rhs != nil {
-		tmpContainer := make([]*Parcel, len(rhs))
+	if rhs := m.OutboxItems; rhs != nil {
+		tmpContainer := make([]*OutboxItem, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Parcels = tmpContainer
+		r.OutboxItems = tmpContainer
 	}
 	if rhs := m.FromEras; rhs != nil {
 		tmpContainer := make([]*EraStart, len(rhs))
@@ -876,7 +878,7 @@ func (m *Parcels) CloneVT() *Parcels {
 		r.ToForcings = &tmpVal
 	}
 	if rhs := m.FromCuts; rhs != nil {
-		tmpContainer := make([]*Parcel, len(rhs))
+		tmpContainer := make([]*OutboxItem, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -889,24 +891,24 @@ func (m *Parcels) CloneVT() *Parcels {
 	return r
 }
 
-func (m *Parcels) CloneMessageVT() proto.Message {
+func (m *OutboxItems) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Parcels_To) CloneVT() isParcels_Destination {
+func (m *OutboxItems_To) CloneVT() isOutboxItems_Destination {
 	if m == nil {
-		return (*Parcels_To)(nil)
+		return (*OutboxItems_To)(nil)
 	}
-	r := new(Parcels_To)
+	r := new(OutboxItems_To)
 	r.To = m.To
 	return r
 }
 
-func (m *Parcels_Key) CloneVT() isParcels_Destination {
+func (m *OutboxItems_Key) CloneVT() isOutboxItems_Destination {
 	if m == nil {
-		return (*Parcels_Key)(nil)
+		return (*OutboxItems_Key)(nil)
 	}
-	r := new(Parcels_Key)
+	r := new(OutboxItems_Key)
 	r.Key = m.Key
 	return r
 }
@@ -1009,7 +1011,7 @@ func (m *Marks) CloneVT() *Marks {
 	r.AfterUpgrade = m.AfterUpgrade
 	r.Single = m.Single
 	if rhs := m.Last; rhs != nil {
-		tmpContainer := make([]*Parcel, len(rhs))
+		tmpContainer := make([]*OutboxItem, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -1026,11 +1028,11 @@ func (m *Marks) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Parcel) CloneVT() *Parcel {
+func (m *OutboxItem) CloneVT() *OutboxItem {
 	if m == nil {
-		return (*Parcel)(nil)
+		return (*OutboxItem)(nil)
 	}
-	r := new(Parcel)
+	r := new(OutboxItem)
 	r.Position = m.Position
 	r.Index = m.Index
 	r.Era = m.Era
@@ -1043,7 +1045,7 @@ func (m *Parcel) CloneVT() *Parcel {
 	r.WrittenUnixMs = m.WrittenUnixMs
 	r.SettlesSoundly = m.SettlesSoundly
 	if m.Content != nil {
-		r.Content = m.Content.(interface{ CloneVT() isParcel_Content }).CloneVT()
+		r.Content = m.Content.(interface{ CloneVT() isOutboxItem_Content }).CloneVT()
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1052,15 +1054,15 @@ func (m *Parcel) CloneVT() *Parcel {
 	return r
 }
 
-func (m *Parcel) CloneMessageVT() proto.Message {
+func (m *OutboxItem) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Parcel_Message) CloneVT() isParcel_Content {
+func (m *OutboxItem_Message) CloneVT() isOutboxItem_Content {
 	if m == nil {
-		return (*Parcel_Message)(nil)
+		return (*OutboxItem_Message)(nil)
 	}
-	r := new(Parcel_Message)
+	r := new(OutboxItem_Message)
 	if rhs := m.Message; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Message }); ok {
 			r.Message = vtpb.CloneVT()
@@ -1071,20 +1073,20 @@ func (m *Parcel_Message) CloneVT() isParcel_Content {
 	return r
 }
 
-func (m *Parcel_Claim) CloneVT() isParcel_Content {
+func (m *OutboxItem_Claim) CloneVT() isOutboxItem_Content {
 	if m == nil {
-		return (*Parcel_Claim)(nil)
+		return (*OutboxItem_Claim)(nil)
 	}
-	r := new(Parcel_Claim)
+	r := new(OutboxItem_Claim)
 	r.Claim = m.Claim
 	return r
 }
 
-func (m *Parcel_Unclaim) CloneVT() isParcel_Content {
+func (m *OutboxItem_Unclaim) CloneVT() isOutboxItem_Content {
 	if m == nil {
-		return (*Parcel_Unclaim)(nil)
+		return (*OutboxItem_Unclaim)(nil)
 	}
-	r := new(Parcel_Unclaim)
+	r := new(OutboxItem_Unclaim)
 	r.Unclaim = m.Unclaim
 	return r
 }
@@ -3713,7 +3715,7 @@ func (m *Takeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Parcels) MarshalVT() (dAtA []byte, err error) {
+func (m *OutboxItems) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3726,12 +3728,12 @@ func (m *Parcels) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Parcels) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OutboxItems) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Parcels) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OutboxItems) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3837,9 +3839,9 @@ func (m *Parcels) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if len(m.Parcels) > 0 {
-		for iNdEx := len(m.Parcels) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Parcels[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.OutboxItems) > 0 {
+		for iNdEx := len(m.OutboxItems) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OutboxItems[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -3859,12 +3861,12 @@ func (m *Parcels) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Parcels_To) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OutboxItems_To) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Parcels_To) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OutboxItems_To) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	i -= len(m.To)
 	copy(dAtA[i:], m.To)
@@ -3873,12 +3875,12 @@ func (m *Parcels_To) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x12
 	return len(dAtA) - i, nil
 }
-func (m *Parcels_Key) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OutboxItems_Key) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Parcels_Key) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OutboxItems_Key) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	i -= len(m.Key)
 	copy(dAtA[i:], m.Key)
@@ -4189,7 +4191,7 @@ func (m *Marks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Parcel) MarshalVT() (dAtA []byte, err error) {
+func (m *OutboxItem) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -4202,12 +4204,12 @@ func (m *Parcel) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Parcel) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OutboxItem) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Parcel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OutboxItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -4314,12 +4316,12 @@ func (m *Parcel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Parcel_Message) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OutboxItem_Message) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Parcel_Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OutboxItem_Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.Message != nil {
 		if vtmsg, ok := interface{}(m.Message).(interface {
@@ -4349,12 +4351,12 @@ func (m *Parcel_Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Parcel_Claim) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OutboxItem_Claim) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Parcel_Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OutboxItem_Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	i -= len(m.Claim)
 	copy(dAtA[i:], m.Claim)
@@ -4363,12 +4365,12 @@ func (m *Parcel_Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x22
 	return len(dAtA) - i, nil
 }
-func (m *Parcel_Unclaim) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OutboxItem_Unclaim) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Parcel_Unclaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OutboxItem_Unclaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	i -= len(m.Unclaim)
 	copy(dAtA[i:], m.Unclaim)
@@ -6368,7 +6370,7 @@ func (m *Takeover) SizeVT() (n int) {
 	return n
 }
 
-func (m *Parcels) SizeVT() (n int) {
+func (m *OutboxItems) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6381,8 +6383,8 @@ func (m *Parcels) SizeVT() (n int) {
 	if vtmsg, ok := m.Destination.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	if len(m.Parcels) > 0 {
-		for _, e := range m.Parcels {
+	if len(m.OutboxItems) > 0 {
+		for _, e := range m.OutboxItems {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -6423,7 +6425,7 @@ func (m *Parcels) SizeVT() (n int) {
 	return n
 }
 
-func (m *Parcels_To) SizeVT() (n int) {
+func (m *OutboxItems_To) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6433,7 +6435,7 @@ func (m *Parcels_To) SizeVT() (n int) {
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
-func (m *Parcels_Key) SizeVT() (n int) {
+func (m *OutboxItems_Key) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6560,7 +6562,7 @@ func (m *Marks) SizeVT() (n int) {
 	return n
 }
 
-func (m *Parcel) SizeVT() (n int) {
+func (m *OutboxItem) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6606,7 +6608,7 @@ func (m *Parcel) SizeVT() (n int) {
 	return n
 }
 
-func (m *Parcel_Message) SizeVT() (n int) {
+func (m *OutboxItem_Message) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6626,7 +6628,7 @@ func (m *Parcel_Message) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Parcel_Claim) SizeVT() (n int) {
+func (m *OutboxItem_Claim) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6636,7 +6638,7 @@ func (m *Parcel_Claim) SizeVT() (n int) {
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
-func (m *Parcel_Unclaim) SizeVT() (n int) {
+func (m *OutboxItem_Unclaim) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -8161,7 +8163,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Parcels{}
+				v := &OutboxItems{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -11968,7 +11970,7 @@ func (m *Takeover) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Parcels) UnmarshalVT(dAtA []byte) error {
+func (m *OutboxItems) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11991,10 +11993,10 @@ func (m *Parcels) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Parcels: wiretype end group for non-group")
+			return fmt.Errorf("proto: OutboxItems: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Parcels: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OutboxItems: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -12059,7 +12061,7 @@ func (m *Parcels) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Destination = &Parcels_To{To: string(dAtA[iNdEx:postIndex])}
+			m.Destination = &OutboxItems_To{To: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
@@ -12091,11 +12093,11 @@ func (m *Parcels) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Destination = &Parcels_Key{Key: string(dAtA[iNdEx:postIndex])}
+			m.Destination = &OutboxItems_Key{Key: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Parcels", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutboxItems", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12122,8 +12124,8 @@ func (m *Parcels) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Parcels = append(m.Parcels, &Parcel{})
-			if err := m.Parcels[len(m.Parcels)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.OutboxItems = append(m.OutboxItems, &OutboxItem{})
+			if err := m.OutboxItems[len(m.OutboxItems)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12340,7 +12342,7 @@ func (m *Parcels) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FromCuts = append(m.FromCuts, &Parcel{})
+			m.FromCuts = append(m.FromCuts, &OutboxItem{})
 			if err := m.FromCuts[len(m.FromCuts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -12954,7 +12956,7 @@ func (m *Marks) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Last = append(m.Last, &Parcel{})
+			m.Last = append(m.Last, &OutboxItem{})
 			if err := m.Last[len(m.Last)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -13059,7 +13061,7 @@ func (m *Marks) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Parcel) UnmarshalVT(dAtA []byte) error {
+func (m *OutboxItem) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -13082,10 +13084,10 @@ func (m *Parcel) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Parcel: wiretype end group for non-group")
+			return fmt.Errorf("proto: OutboxItem: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Parcel: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OutboxItem: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -13155,7 +13157,7 @@ func (m *Parcel) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Content.(*Parcel_Message); ok {
+			if oneof, ok := m.Content.(*OutboxItem_Message); ok {
 				if unmarshal, ok := interface{}(oneof.Message).(interface {
 					UnmarshalVT([]byte) error
 				}); ok {
@@ -13180,7 +13182,7 @@ func (m *Parcel) UnmarshalVT(dAtA []byte) error {
 						return err
 					}
 				}
-				m.Content = &Parcel_Message{Message: v}
+				m.Content = &OutboxItem_Message{Message: v}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -13213,7 +13215,7 @@ func (m *Parcel) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Content = &Parcel_Claim{Claim: string(dAtA[iNdEx:postIndex])}
+			m.Content = &OutboxItem_Claim{Claim: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
@@ -13245,7 +13247,7 @@ func (m *Parcel) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Content = &Parcel_Unclaim{Unclaim: string(dAtA[iNdEx:postIndex])}
+			m.Content = &OutboxItem_Unclaim{Unclaim: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
@@ -15550,7 +15552,7 @@ func (m *Unkept) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Last == nil {
-				m.Last = &Parcel{}
+				m.Last = &OutboxItem{}
 			}
 			if err := m.Last.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -16857,7 +16859,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Parcels{}
+				v := &OutboxItems{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -20742,7 +20744,7 @@ func (m *Takeover) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Parcels) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *OutboxItems) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -20765,10 +20767,10 @@ func (m *Parcels) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Parcels: wiretype end group for non-group")
+			return fmt.Errorf("proto: OutboxItems: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Parcels: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OutboxItems: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -20841,7 +20843,7 @@ func (m *Parcels) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Destination = &Parcels_To{To: stringValue}
+			m.Destination = &OutboxItems_To{To: stringValue}
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
@@ -20877,11 +20879,11 @@ func (m *Parcels) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Destination = &Parcels_Key{Key: stringValue}
+			m.Destination = &OutboxItems_Key{Key: stringValue}
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Parcels", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutboxItems", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -20908,8 +20910,8 @@ func (m *Parcels) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Parcels = append(m.Parcels, &Parcel{})
-			if err := m.Parcels[len(m.Parcels)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.OutboxItems = append(m.OutboxItems, &OutboxItem{})
+			if err := m.OutboxItems[len(m.OutboxItems)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -21126,7 +21128,7 @@ func (m *Parcels) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FromCuts = append(m.FromCuts, &Parcel{})
+			m.FromCuts = append(m.FromCuts, &OutboxItem{})
 			if err := m.FromCuts[len(m.FromCuts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -21764,7 +21766,7 @@ func (m *Marks) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Last = append(m.Last, &Parcel{})
+			m.Last = append(m.Last, &OutboxItem{})
 			if err := m.Last[len(m.Last)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -21869,7 +21871,7 @@ func (m *Marks) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Parcel) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *OutboxItem) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -21892,10 +21894,10 @@ func (m *Parcel) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Parcel: wiretype end group for non-group")
+			return fmt.Errorf("proto: OutboxItem: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Parcel: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OutboxItem: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -21965,7 +21967,7 @@ func (m *Parcel) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Content.(*Parcel_Message); ok {
+			if oneof, ok := m.Content.(*OutboxItem_Message); ok {
 				if unmarshal, ok := interface{}(oneof.Message).(interface {
 					UnmarshalVTUnsafe([]byte) error
 				}); ok {
@@ -21990,7 +21992,7 @@ func (m *Parcel) UnmarshalVTUnsafe(dAtA []byte) error {
 						return err
 					}
 				}
-				m.Content = &Parcel_Message{Message: v}
+				m.Content = &OutboxItem_Message{Message: v}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -22027,7 +22029,7 @@ func (m *Parcel) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Content = &Parcel_Claim{Claim: stringValue}
+			m.Content = &OutboxItem_Claim{Claim: stringValue}
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
@@ -22063,7 +22065,7 @@ func (m *Parcel) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Content = &Parcel_Unclaim{Unclaim: stringValue}
+			m.Content = &OutboxItem_Unclaim{Unclaim: stringValue}
 			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
@@ -24412,7 +24414,7 @@ func (m *Unkept) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Last == nil {
-				m.Last = &Parcel{}
+				m.Last = &OutboxItem{}
 			}
 			if err := m.Last.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err

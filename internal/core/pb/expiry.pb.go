@@ -385,8 +385,8 @@ type BeginningRow struct {
 	// As in tessel.v1.HistoryStart.
 	SavedByUnixMs int64  `protobuf:"varint,3,opt,name=saved_by_unix_ms,json=savedByUnixMs,proto3" json:"saved_by_unix_ms,omitempty"`
 	Tractor       string `protobuf:"bytes,4,opt,name=tractor,proto3" json:"tractor,omitempty"`
-	// The ordinal before the last signpost among them. The earlier ones are deleted.
-	Signpost      uint64 `protobuf:"varint,5,opt,name=signpost,proto3" json:"signpost,omitempty"`
+	// The ordinal before the last sparse index entry among them. The earlier ones are deleted.
+	SparseEntry   uint64 `protobuf:"varint,5,opt,name=sparse_entry,json=sparseEntry,proto3" json:"sparse_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,9 +449,9 @@ func (x *BeginningRow) GetTractor() string {
 	return ""
 }
 
-func (x *BeginningRow) GetSignpost() uint64 {
+func (x *BeginningRow) GetSparseEntry() uint64 {
 	if x != nil {
-		return x.Signpost
+		return x.SparseEntry
 	}
 	return 0
 }
@@ -656,13 +656,13 @@ const file_tessel_cluster_expiry_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04hash\x18\x04 \x01(\fR\x04hash:\x04\xf8\xf3(\a\"\x9f\x01\n" +
+	"\x04hash\x18\x04 \x01(\fR\x04hash:\x04\xf8\xf3(\a\"\xa6\x01\n" +
 	"\fBeginningRow\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06opened\x18\x02 \x01(\x04R\x06opened\x12'\n" +
 	"\x10saved_by_unix_ms\x18\x03 \x01(\x03R\rsavedByUnixMs\x12\x18\n" +
-	"\atractor\x18\x04 \x01(\tR\atractor\x12\x1a\n" +
-	"\bsignpost\x18\x05 \x01(\x04R\bsignpost:\x04\xf8\xf3(\a\"\x81\x02\n" +
+	"\atractor\x18\x04 \x01(\tR\atractor\x12!\n" +
+	"\fsparse_entry\x18\x05 \x01(\x04R\vsparseEntry:\x04\xf8\xf3(\a\"\x81\x02\n" +
 	"\tExpiryRow\x12/\n" +
 	"\x04keep\x18\x01 \x01(\v2\x1b.tessel.cluster.KeepHistoryR\x04keep\x120\n" +
 	"\x05floor\x18\x02 \x01(\v2\x1a.tessel.cluster.ExpirySpanR\x05floor\x12\x1b\n" +

@@ -160,7 +160,7 @@ func (m *BeginningRow) CloneVT() *BeginningRow {
 	r.Opened = m.Opened
 	r.SavedByUnixMs = m.SavedByUnixMs
 	r.Tractor = m.Tractor
-	r.Signpost = m.Signpost
+	r.SparseEntry = m.SparseEntry
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -582,8 +582,8 @@ func (m *BeginningRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Signpost != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Signpost))
+	if m.SparseEntry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SparseEntry))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -939,8 +939,8 @@ func (m *BeginningRow) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Signpost != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Signpost))
+	if m.SparseEntry != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SparseEntry))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1909,9 +1909,9 @@ func (m *BeginningRow) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Signpost", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SparseEntry", wireType)
 			}
-			m.Signpost = 0
+			m.SparseEntry = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1921,7 +1921,7 @@ func (m *BeginningRow) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Signpost |= uint64(b&0x7F) << shift
+				m.SparseEntry |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3481,9 +3481,9 @@ func (m *BeginningRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Signpost", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SparseEntry", wireType)
 			}
-			m.Signpost = 0
+			m.SparseEntry = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3493,7 +3493,7 @@ func (m *BeginningRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Signpost |= uint64(b&0x7F) << shift
+				m.SparseEntry |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

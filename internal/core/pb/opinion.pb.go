@@ -183,8 +183,8 @@ func (*Question_Absence) isQuestion_About() {}
 // Grants stands for the keys that a leader has granted in some entries, up to a question's index.
 type Grants struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The leader's trail at that index.
-	Trail uint64 `protobuf:"fixed64,1,opt,name=trail,proto3" json:"trail,omitempty"`
+	// The leader's running checksum at that index.
+	RunningSum uint64 `protobuf:"fixed64,1,opt,name=running_sum,json=runningSum,proto3" json:"running_sum,omitempty"`
 	// The first of those entries that granted a batch of claims, or 0.
 	BatchedFrom uint64 `protobuf:"varint,2,opt,name=batched_from,json=batchedFrom,proto3" json:"batched_from,omitempty"`
 	// The claims that came by themselves.
@@ -223,9 +223,9 @@ func (*Grants) Descriptor() ([]byte, []int) {
 	return file_tessel_cluster_opinion_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Grants) GetTrail() uint64 {
+func (x *Grants) GetRunningSum() uint64 {
 	if x != nil {
-		return x.Trail
+		return x.RunningSum
 	}
 	return 0
 }
@@ -343,9 +343,10 @@ const file_tessel_cluster_opinion_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x120\n" +
 	"\x06grants\x18\x04 \x01(\v2\x16.tessel.cluster.GrantsH\x00R\x06grants\x121\n" +
 	"\aabsence\x18\x05 \x01(\v2\x15.tessel.cluster.QueryH\x00R\aabsence:\x04\xf8\xf3(\aB\a\n" +
-	"\x05about\"v\n" +
-	"\x06Grants\x12\x14\n" +
-	"\x05trail\x18\x01 \x01(\x06R\x05trail\x12!\n" +
+	"\x05about\"\x81\x01\n" +
+	"\x06Grants\x12\x1f\n" +
+	"\vrunning_sum\x18\x01 \x01(\x06R\n" +
+	"runningSum\x12!\n" +
 	"\fbatched_from\x18\x02 \x01(\x04R\vbatchedFrom\x12-\n" +
 	"\x04lone\x18\x03 \x03(\v2\x19.tessel.cluster.KeyHolderR\x04lone:\x04\xf8\xf3(\a\"\xf9\x01\n" +
 	"\aOpinion\x12\x0e\n" +

@@ -65,7 +65,7 @@ func (m *Grants) CloneVT() *Grants {
 		return (*Grants)(nil)
 	}
 	r := new(Grants)
-	r.Trail = m.Trail
+	r.RunningSum = m.RunningSum
 	r.BatchedFrom = m.BatchedFrom
 	if rhs := m.Lone; rhs != nil {
 		tmpContainer := make([]*KeyHolder, len(rhs))
@@ -268,9 +268,9 @@ func (m *Grants) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Trail != 0 {
+	if m.RunningSum != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Trail))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunningSum))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -400,7 +400,7 @@ func (m *Grants) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Trail != 0 {
+	if m.RunningSum != 0 {
 		n += 9
 	}
 	if m.BatchedFrom != 0 {
@@ -668,13 +668,13 @@ func (m *Grants) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Trail", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningSum", wireType)
 			}
-			m.Trail = 0
+			m.RunningSum = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Trail = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RunningSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -1151,13 +1151,13 @@ func (m *Grants) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Trail", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningSum", wireType)
 			}
-			m.Trail = 0
+			m.RunningSum = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Trail = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.RunningSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {

@@ -28,7 +28,7 @@ type SubjectRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where its journal went on after each restore, oldest first.
 	Eras []*EraStart `protobuf:"bytes,220,rep,name=eras,proto3" json:"eras,omitempty"`
-	// Those of its last parcel to another site since then.
+	// Those of its last outbox item to another site since then.
 	Leaps uint64 `protobuf:"varint,221,opt,name=leaps,proto3" json:"leaps,omitempty"`
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The run that began the epoch, unless it handed over or was taken over.
@@ -55,8 +55,8 @@ type SubjectRow struct {
 	UnsettledFloor uint64 `protobuf:"varint,13,opt,name=unsettled_floor,json=unsettledFloor,proto3" json:"unsettled_floor,omitempty"`
 	UnsettledItems int64  `protobuf:"varint,14,opt,name=unsettled_items,json=unsettledItems,proto3" json:"unsettled_items,omitempty"`
 	UnsettledBytes int64  `protobuf:"varint,15,opt,name=unsettled_bytes,json=unsettledBytes,proto3" json:"unsettled_bytes,omitempty"`
-	// The position in its last signpost, which leads a listing to the entries that open commitments.
-	Signpost    uint64 `protobuf:"varint,26,opt,name=signpost,proto3" json:"signpost,omitempty"`
+	// The position in its last sparse index entry, which leads a listing to the entries that open commitments.
+	SparseEntry uint64 `protobuf:"varint,26,opt,name=sparse_entry,json=sparseEntry,proto3" json:"sparse_entry,omitempty"`
 	TimerItems  int64  `protobuf:"varint,16,opt,name=timer_items,json=timerItems,proto3" json:"timer_items,omitempty"`
 	TimerBytes  int64  `protobuf:"varint,17,opt,name=timer_bytes,json=timerBytes,proto3" json:"timer_bytes,omitempty"`
 	OutboxItems int64  `protobuf:"varint,18,opt,name=outbox_items,json=outboxItems,proto3" json:"outbox_items,omitempty"`
@@ -252,9 +252,9 @@ func (x *SubjectRow) GetUnsettledBytes() int64 {
 	return 0
 }
 
-func (x *SubjectRow) GetSignpost() uint64 {
+func (x *SubjectRow) GetSparseEntry() uint64 {
 	if x != nil {
-		return x.Signpost
+		return x.SparseEntry
 	}
 	return 0
 }
@@ -418,7 +418,7 @@ type AbandonedRow struct {
 	MarkFrom []byte `protobuf:"bytes,4,opt,name=mark_from,json=markFrom,proto3" json:"mark_from,omitempty"`
 	// Above every epoch that the lost steps can have reached.
 	EpochFloor uint64 `protobuf:"varint,9,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
-	// What is left may be of format 4, so parcels from before the abandonment may have no date.
+	// What is left may be of format 4, so outbox items from before the abandonment may have no date.
 	Undated       bool `protobuf:"varint,10,opt,name=undated,proto3" json:"undated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1081,9 +1081,9 @@ type SheddingRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard's clock before which it takes no further step.
 	NextMs uint64 `protobuf:"varint,1,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
-	// While it goes through the rows from before format 5: the key to go on from, and that subject's last signpost.
+	// While it goes through the rows from before format 5: the key to go on from, and that subject's last sparse index entry.
 	From          []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	Signpost      uint64 `protobuf:"varint,3,opt,name=signpost,proto3" json:"signpost,omitempty"`
+	SparseEntry   uint64 `protobuf:"varint,3,opt,name=sparse_entry,json=sparseEntry,proto3" json:"sparse_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1132,9 +1132,9 @@ func (x *SheddingRow) GetFrom() []byte {
 	return nil
 }
 
-func (x *SheddingRow) GetSignpost() uint64 {
+func (x *SheddingRow) GetSparseEntry() uint64 {
 	if x != nil {
-		return x.Signpost
+		return x.SparseEntry
 	}
 	return 0
 }
@@ -1453,7 +1453,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xb4\v\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xbb\v\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
 	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x15\n" +
@@ -1478,8 +1478,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x06opened\x18\f \x01(\x04R\x06opened\x12'\n" +
 	"\x0funsettled_floor\x18\r \x01(\x04R\x0eunsettledFloor\x12'\n" +
 	"\x0funsettled_items\x18\x0e \x01(\x03R\x0eunsettledItems\x12'\n" +
-	"\x0funsettled_bytes\x18\x0f \x01(\x03R\x0eunsettledBytes\x12 \n" +
-	"\bsignpost\x18\x1a \x01(\x04B\x04\xf8\xf3(\x05R\bsignpost\x12\x1f\n" +
+	"\x0funsettled_bytes\x18\x0f \x01(\x03R\x0eunsettledBytes\x12'\n" +
+	"\fsparse_entry\x18\x1a \x01(\x04B\x04\xf8\xf3(\x05R\vsparseEntry\x12\x1f\n" +
 	"\vtimer_items\x18\x10 \x01(\x03R\n" +
 	"timerItems\x12\x1f\n" +
 	"\vtimer_bytes\x18\x11 \x01(\x03R\n" +
@@ -1570,11 +1570,11 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\topened_at\x18\x01 \x01(\x04R\bopenedAt\x12\x18\n" +
 	"\aordinal\x18\x02 \x01(\x04R\aordinal\x12\x1c\n" +
 	"\tcancelled\x18\x03 \x01(\bR\tcancelled\x12 \n" +
-	"\vcontestable\x18\x04 \x01(\bR\vcontestable:\x04\xf8\xf3(\x05\"\\\n" +
+	"\vcontestable\x18\x04 \x01(\bR\vcontestable:\x04\xf8\xf3(\x05\"c\n" +
 	"\vSheddingRow\x12\x17\n" +
 	"\anext_ms\x18\x01 \x01(\x04R\x06nextMs\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1a\n" +
-	"\bsignpost\x18\x03 \x01(\x04R\bsignpost:\x04\xf8\xf3(\x05\"\xb4\x01\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12!\n" +
+	"\fsparse_entry\x18\x03 \x01(\x04R\vsparseEntry:\x04\xf8\xf3(\x05\"\xb4\x01\n" +
 	"\n" +
 	"RequestRow\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +

@@ -41,7 +41,7 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 	r.UnsettledFloor = m.UnsettledFloor
 	r.UnsettledItems = m.UnsettledItems
 	r.UnsettledBytes = m.UnsettledBytes
-	r.Signpost = m.Signpost
+	r.SparseEntry = m.SparseEntry
 	r.TimerItems = m.TimerItems
 	r.TimerBytes = m.TimerBytes
 	r.OutboxItems = m.OutboxItems
@@ -290,7 +290,7 @@ func (m *SheddingRow) CloneVT() *SheddingRow {
 	}
 	r := new(SheddingRow)
 	r.NextMs = m.NextMs
-	r.Signpost = m.Signpost
+	r.SparseEntry = m.SparseEntry
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -592,8 +592,8 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd8
 	}
-	if m.Signpost != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Signpost))
+	if m.SparseEntry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SparseEntry))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1390,8 +1390,8 @@ func (m *SheddingRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Signpost != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Signpost))
+	if m.SparseEntry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SparseEntry))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1789,8 +1789,8 @@ func (m *SubjectRow) SizeVT() (n int) {
 	if m.RejectedSteps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RejectedSteps))
 	}
-	if m.Signpost != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Signpost))
+	if m.SparseEntry != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SparseEntry))
 	}
 	if m.Retired {
 		n += 3
@@ -2099,8 +2099,8 @@ func (m *SheddingRow) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Signpost != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Signpost))
+	if m.SparseEntry != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SparseEntry))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2758,9 +2758,9 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 			}
 		case 26:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Signpost", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SparseEntry", wireType)
 			}
-			m.Signpost = 0
+			m.SparseEntry = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2770,7 +2770,7 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Signpost |= uint64(b&0x7F) << shift
+				m.SparseEntry |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4645,9 +4645,9 @@ func (m *SheddingRow) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Signpost", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SparseEntry", wireType)
 			}
-			m.Signpost = 0
+			m.SparseEntry = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4657,7 +4657,7 @@ func (m *SheddingRow) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Signpost |= uint64(b&0x7F) << shift
+				m.SparseEntry |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5923,9 +5923,9 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 26:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Signpost", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SparseEntry", wireType)
 			}
-			m.Signpost = 0
+			m.SparseEntry = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5935,7 +5935,7 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Signpost |= uint64(b&0x7F) << shift
+				m.SparseEntry |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7815,9 +7815,9 @@ func (m *SheddingRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Signpost", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SparseEntry", wireType)
 			}
-			m.Signpost = 0
+			m.SparseEntry = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7827,7 +7827,7 @@ func (m *SheddingRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Signpost |= uint64(b&0x7F) << shift
+				m.SparseEntry |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -29,7 +29,7 @@ func (a *Subject) MayWait(behind int) bool {
 }
 
 func (a *Subject) free(call *executor.Call) {
-	if a.seats.Free(call) {
+	if a.permits.Free(call) {
 		a.tasksDue = true
 	}
 }
@@ -56,7 +56,7 @@ func (a *Subject) Order(due []*tesselv1.Commitment) {
 		place := func(c *tesselv1.Commitment) uint64 { return max(c.OpenedAt, a.failed[c.Id].behind) }
 		slices.SortStableFunc(due, func(x, y *tesselv1.Commitment) int { return cmp.Compare(place(x), place(y)) })
 	}
-	a.seats.Order(due, func(c *tesselv1.Commitment) int { return a.failed[c.Id].count })
+	a.permits.Order(due, func(c *tesselv1.Commitment) int { return a.failed[c.Id].count })
 }
 
 // forgetTries is for a commitment that is settled. The executor may remember it from before the subject last left memory.

@@ -29,7 +29,7 @@ type underWay struct {
 	attempts openAttempts
 	// Those in ready wait only to be launched. Those in ended are of this epoch, and their outcomes need a step.
 	ready, ended attemptList
-	seats        executor.Seats
+	permits      executor.Permits
 	// backlogged has, in order, the numbers of the young commitments that the host does not count as settling.
 	backlogged []uint64
 }

@@ -65,7 +65,7 @@ func (a *Subject) startChecks() {
 	for _, next := range due {
 		c := next.c
 		action, ownEpoch := a.Kind.Actions[c.Promise.Action], c.Release.GetEpoch() == a.epoch
-		call, taken := a.seats.Take(action.CheckPool, a.mailbox, c, 0)
+		call, taken := a.permits.Take(action.CheckPool, a.mailbox, c, 0)
 		if !taken {
 			continue
 		}

@@ -202,7 +202,7 @@ func (a *Subject) handle(e Event) {
 	case *Survey:
 		a.surveyed(e)
 	case Offered:
-		a.seats.Accept(e.Offer)
+		a.permits.Accept(e.Offer)
 		a.tasksDue = true
 	case Forgone:
 		a.leaseDenied(e.Call.Ticket.(*attempt), e.Denied)

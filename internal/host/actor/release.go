@@ -43,7 +43,7 @@ func (a *Subject) MayRelease(c *tesselv1.Commitment) bool {
 		a.tasksDue = true
 		return false
 	}
-	call, taken := a.seats.Take(action.CallPool, a.mailbox, c, a.failed[c.Id].count)
+	call, taken := a.permits.Take(action.CallPool, a.mailbox, c, a.failed[c.Id].count)
 	if taken {
 		at := a.scratch.newAttempt()
 		at.Shard, at.Owner, at.Ticket, at.Action, at.Permit = a.shard.Calls, a.mailbox, at, action, call

@@ -41,12 +41,12 @@ func (b *board) admit() {
 
 func (c *Call) heedTerms(of *tesselv1.Commitment) {
 	c.urgent = of.Promise.StartsOffline && !c.retried
-	c.ahead = commitment.AwaitsTerms(of, env.BoundsOf(c.seat.at.pool.executor.Clock).Earliest)
+	c.ahead = commitment.AwaitsTerms(of, env.BoundsOf(c.permit.at.pool.executor.Clock).Earliest)
 }
 
 // Enter returns nil if the call may begin now, and then Do or Leave must follow. Otherwise the channel is closed when to try again.
 func (c *Call) Enter() <-chan struct{} {
-	d := c.seat.at
+	d := c.permit.at
 	d.lock()
 	defer d.unlock()
 	d.saving.remove(c)
@@ -82,7 +82,7 @@ func (d *destination) passes(c *Call) bool {
 // AwaitTarget sits out the wait that the destination has asked for, however that is lengthened meanwhile. It does not
 // heed one that begins after that, or a call that is put off time after time would keep all others from their turn.
 func (c *Call) AwaitTarget(ctx context.Context) (waited bool) {
-	d := c.seat.at
+	d := c.permit.at
 	look := func() (since, left time.Duration) {
 		d.pool.mu.Lock()
 		defer d.pool.mu.Unlock()

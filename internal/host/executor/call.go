@@ -11,7 +11,7 @@ import (
 
 // Call is a slot, and the call or check that is made in it.
 type Call struct {
-	seat                *Seat
+	permit              *Permit
 	subject, commitment string
 	// older and newer are for its crowd.
 	older, newer *Call
@@ -49,7 +49,7 @@ func (c *Call) HeldBack() bool { return c.heldBack }
 
 // Begin comes just before a call, and then Do or Leave must follow. It refuses if the breaker has opened, or a wait has begun, since the release.
 func (c *Call) Begin() bool {
-	d := c.seat.at
+	d := c.permit.at
 	d.pool.mu.Lock()
 	defer d.pool.mu.Unlock()
 	if d.isHeld() || d.breaker.open && c.era != d.breaker.era {
@@ -67,7 +67,7 @@ func (d *destination) join(c *Call) {
 
 // Leave undoes Begin or Enter.
 func (c *Call) Leave() {
-	d := c.seat.at
+	d := c.permit.at
 	d.lock()
 	defer d.unlock()
 	d.part(c)
@@ -90,7 +90,7 @@ type Performance struct {
 }
 
 // Do calls a performer, learns from the result, and then calls done. If it panics or ends its goroutine, nothing is known of the action.
-// The slot is given back at once, since the subject may be busy. On board, that of a call which was not sent stays until Seats.Free.
+// The slot is given back at once, since the subject may be busy. On board, that of a call which was not sent stays until Permits.Free.
 func (c *Call) Do(ctx context.Context, p Performance, done func(kind.Result)) {
 	result := kind.Result{Reason: "the performer ended its goroutine"}
 	defer func() {
@@ -110,7 +110,7 @@ func answered(result kind.Result) bool {
 }
 
 func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
-	d, e := c.seat.at, c.seat.at.pool.executor
+	d, e := c.permit.at, c.permit.at.pool.executor
 	now := e.now()
 	if !excused {
 		e.failures.note(d, of, result, now)
@@ -164,8 +164,8 @@ func (d *destination) answered(c *Call, now time.Duration) {
 	}
 	d.earn(c, now)
 	// The step that settles one commitment can then release the next, which saves an entry. That is nothing beside a slow call.
-	if seat := c.seat; seat.queued && seat.streak < longestStreak && took < briefCall && !d.breaker.open && d.hasRoom(d.offered) {
-		c.kept, seat.streak, d.offered = true, seat.streak+1, d.offered+1
+	if permit := c.permit; permit.queued && permit.streak < longestStreak && took < briefCall && !d.breaker.open && d.hasRoom(d.offered) {
+		c.kept, permit.streak, d.offered = true, permit.streak+1, d.offered+1
 	}
 }
 

@@ -15,10 +15,10 @@ const watchEvery = 100 * time.Millisecond
 type destination struct {
 	pool *Pool
 	name string
-	// seats counts the subjects that have a slot or wait for one, unless it has no name.
-	seats int
+	// permits counts the subjects that have a slot or wait for one, unless it has no name.
+	permits int
 
-	queue fifo.Queue[*Seat]
+	queue fifo.Queue[*Permit]
 	// used counts the slots, and offered those that are kept for subjects which are yet to take them.
 	used, offered int
 	// load is the part of used that can be calls.
@@ -101,8 +101,8 @@ func (d *destination) unlockOne() *destination {
 		d.watchLater()
 	}
 	p.mu.Unlock()
-	if offer.seat != nil {
-		offer.seat.waiter.Offer(offer)
+	if offer.permit != nil {
+		offer.permit.waiter.Offer(offer)
 	}
 	return next
 }
@@ -114,12 +114,12 @@ func (d *destination) next() (offer Offer) {
 	if d.breaker.open && d.worthASearch() {
 		offer = d.outOfTurn()
 	}
-	if offer.seat != nil {
-		d.queue.DeleteFunc(func(s *Seat) bool { return s == offer.seat })
+	if offer.permit != nil {
+		d.queue.DeleteFunc(func(s *Permit) bool { return s == offer.permit })
 	} else {
-		offer.seat = d.queue.Pop()
+		offer.permit = d.queue.Pop()
 	}
-	offer.seat.queued, offer.seat.streak, d.offered = false, 0, d.offered+1
+	offer.permit.queued, offer.permit.streak, d.offered = false, 0, d.offered+1
 	return offer
 }
 
@@ -128,8 +128,8 @@ func (d *destination) outOfTurn() Offer {
 	offer := Offer{slices.MinFunc(d.queue.Items(), byPromise), choice{promising: true}}
 	hope := allTried
 	if unlike, found := d.suspects.findUnlike(d.queue.Items()); found {
-		offer, hope = Offer{unlike.seat, choice{true, true, unlike.payload}}, someUnlike
-	} else if offer.seat.fewest.Load() == 0 {
+		offer, hope = Offer{unlike.permit, choice{true, true, unlike.payload}}, someUnlike
+	} else if offer.permit.fewest.Load() == 0 {
 		hope = someUntried
 	}
 	if !d.breaker.probesOutOfTurn(hope) {

@@ -4,10 +4,10 @@
 // slow or refusing holds up no other. A commitment takes its slot before it is released. Work therefore waits
 // unreleased, where a crash puts nothing in doubt, and a destination that is down costs no entries.
 //
-//	Seats.Take ─▶ the release is saved ─▶ Start ─▶ Job.Perform ─▶ Call.Do ─▶ Seats.Free
+//	Permits.Take ─▶ the release is saved ─▶ Start ─▶ Job.Perform ─▶ Call.Do ─▶ Permits.Free
 //	     │ no slot
 //	     ▼
-//	the queue ─▶ Waiter.Offer ─▶ Seats.Accept ─▶ Seats.Take
+//	the queue ─▶ Waiter.Offer ─▶ Permits.Accept ─▶ Permits.Take
 //
 // What waits in a queue is a subject, which cannot block. It joins when one of its commitments is due for a try,
 // so the queue is in order of next try.

@@ -68,7 +68,7 @@ func (p *Pool) enter(name string) *destination {
 		d = p.newDestination(name)
 		p.named[name] = d
 	}
-	d.seats++
+	d.permits++
 	return d
 }
 
@@ -76,7 +76,7 @@ func (d *destination) leave() {
 	if p := d.pool; d != p.unnamed {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		d.seats--
+		d.permits--
 	}
 }
 
@@ -86,7 +86,7 @@ func (p *Pool) makeRoom() bool {
 		p.named = map[string]*destination{}
 	}
 	if now := p.executor.now(); len(p.named) >= mostDestinations && now-p.tidiedAt >= tidyEvery {
-		maps.DeleteFunc(p.named, func(_ string, d *destination) bool { return d.seats == 0 && now >= d.hold.until })
+		maps.DeleteFunc(p.named, func(_ string, d *destination) bool { return d.permits == 0 && now >= d.hold.until })
 		if len(p.named) > mostDestinations/2 {
 			p.tidiedAt = now
 		}

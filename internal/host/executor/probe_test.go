@@ -14,10 +14,10 @@ import (
 
 // departed is a subject that has gone to another host since it joined the queue.
 type departed struct {
-	place  int
-	seats  executor.Seats
-	offer  executor.Offer
-	called chan<- *departed
+	place   int
+	permits executor.Permits
+	offer   executor.Offer
+	called  chan<- *departed
 }
 
 func (d *departed) Offer(offer executor.Offer) {
@@ -37,7 +37,7 @@ func TestAQueueOfSubjectsThatHaveLeftIsSeldomSearchedForAProbe(t *testing.T) {
 		called := make(chan *departed, subjects)
 		for place := range subjects {
 			d := &departed{place: place, called: called}
-			_, taken := d.seats.Take(h.pool, d, &tesselv1.Commitment{OpenedAt: 1, Promise: &tesselv1.Promise{Action: "lift"}}, 0)
+			_, taken := d.permits.Take(h.pool, d, &tesselv1.Commitment{OpenedAt: 1, Promise: &tesselv1.Promise{Action: "lift"}}, 0)
 			require.False(t, taken)
 			time.Sleep(time.Microsecond)
 		}
@@ -49,8 +49,8 @@ func TestAQueueOfSubjectsThatHaveLeftIsSeldomSearchedForAProbe(t *testing.T) {
 			} else {
 				outOfTurn++
 			}
-			d.seats.Accept(d.offer)
-			d.seats.EndTurn()
+			d.permits.Accept(d.offer)
+			d.permits.EndTurn()
 		}
 		require.Positive(t, outOfTurn)
 		require.Less(t, outOfTurn, 20)

@@ -100,23 +100,23 @@ func (h *host) owe(subjects, each int) {
 type subject struct {
 	*host
 	mu          sync.Mutex
-	seats       executor.Seats
+	permits     executor.Permits
 	left        int
 	saves       bool
 	destination string
 }
 
-func (s *subject) Offer(offer executor.Offer) { go s.turn(func() { s.seats.Accept(offer) }) }
+func (s *subject) Offer(offer executor.Offer) { go s.turn(func() { s.permits.Accept(offer) }) }
 func (*subject) MayWait(int) bool             { return true }
 
 func (s *subject) turn(first func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	defer s.seats.EndTurn()
+	defer s.permits.EndTurn()
 	first()
 	for ; s.left > 0; s.left-- {
 		c := &tesselv1.Commitment{Id: strconv.Itoa(s.left), Promise: &tesselv1.Promise{Action: "lift", Destination: s.destination}}
-		call, taken := s.seats.Take(s.pool, s, c, 0)
+		call, taken := s.permits.Take(s.pool, s, c, 0)
 		if !taken {
 			return
 		}
@@ -136,7 +136,7 @@ func (j *job) Slot() (*executor.Call, time.Duration) { return &j.call, saveTakes
 
 func (j *job) Withdraw() {
 	go j.turn(func() {
-		j.seats.Free(&j.call)
+		j.permits.Free(&j.call)
 		j.left++
 	})
 }
@@ -144,7 +144,7 @@ func (j *job) Withdraw() {
 func (j *job) Perform() {
 	j.call.Begin()
 	j.call.Do(context.Background(), executor.Performance{Commitment: j.commitment, Call: j.to.do}, func(kind.Result) {
-		j.turn(func() { j.seats.Free(&j.call) })
+		j.turn(func() { j.permits.Free(&j.call) })
 		j.owed.Done()
 	})
 }

@@ -65,11 +65,11 @@ func Start[J Job](jobs []J) {
 	var now time.Duration
 	for _, job := range jobs {
 		c, saveTook := job.Slot()
-		if c.seat.at != d {
+		if c.permit.at != d {
 			if d != nil {
 				d.unlock()
 			}
-			d = c.seat.at
+			d = c.permit.at
 			now = d.pool.executor.now()
 			d.lock()
 		}

@@ -77,11 +77,11 @@ func (s *suspects) weigh(subject string, payload []byte) int {
 	return sum
 }
 
-// wares has the payloads that a seat's subject waits to send. Its subject's turn writes them, and a search reads them.
+// wares has the payloads that a permit's subject waits to send. Its subject's turn writes them, and a search reads them.
 type wares struct {
 	mu      sync.Mutex
 	subject string
-	// pass is as in Seats.
+	// pass is as in Permits.
 	pass     uint
 	payloads [][]byte
 }
@@ -98,7 +98,7 @@ func (w *wares) add(c *tesselv1.Commitment, pass uint) {
 
 // candidate is a payload for a probe.
 type candidate struct {
-	seat    *Seat
+	permit  *Permit
 	payload []byte
 	weight  int
 }
@@ -110,14 +110,14 @@ type search struct {
 	heaviest, bytes int
 }
 
-func (s *search) look(seat *Seat) {
-	w := &seat.wares
+func (s *search) look(permit *Permit) {
+	w := &permit.wares
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for payload := range fromAnywhere(w.payloads) {
 		weight := s.weigh(w.subject, payload)
-		if s.heaviest = max(s.heaviest, weight); s.best.seat == nil || weight < s.best.weight {
-			s.best = candidate{seat, payload, weight}
+		if s.heaviest = max(s.heaviest, weight); s.best.permit == nil || weight < s.best.weight {
+			s.best = candidate{permit, payload, weight}
 		}
 		if s.bytes += max(min(len(payload), comparedBytes), leastBytes); s.bytes >= searchedBytes {
 			return
@@ -126,13 +126,13 @@ func (s *search) look(seat *Seat) {
 }
 
 // findUnlike finds nothing unless some payload is clearly less suspect than another.
-func (s *suspects) findUnlike(queue []*Seat) (_ candidate, found bool) {
+func (s *suspects) findUnlike(queue []*Permit) (_ candidate, found bool) {
 	if s.failures == 0 {
 		return candidate{}, false
 	}
 	search := search{suspects: s}
-	for seat := range fromAnywhere(queue) {
-		if search.look(seat); search.bytes >= searchedBytes {
+	for permit := range fromAnywhere(queue) {
+		if search.look(permit); search.bytes >= searchedBytes {
 			break
 		}
 	}

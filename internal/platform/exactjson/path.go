@@ -148,15 +148,15 @@ func addressable(v reflect.Value) reflect.Value {
 	return copied
 }
 
-// trail is a path while it is being walked. Most are never needed, so its steps are written out only on demand.
-type trail struct {
-	parent *trail
+// runningSum is a path while it is being walked. Most are never needed, so its steps are written out only on demand.
+type runningSum struct {
+	parent *runningSum
 	name   string
 	index  int
 	key    reflect.Value
 }
 
-func (t *trail) path() (p path, err error) {
+func (t *runningSum) path() (p path, err error) {
 	for ; t != nil; t = t.parent {
 		step := t.name
 		if t.key.IsValid() {

@@ -46,7 +46,7 @@ func recoverSegments(config Config, replay func(Ref, []byte) error) (*segments, 
 	r := recovery{replay: replay, sizes: map[uint64]int64{}, segments: &segments{
 		folder:   folder{config.FS, config.Dir},
 		fullSize: max(config.SegmentSize, minSegmentSize),
-		chores:   syncx.NewBell(),
+		tasks:    syncx.NewBell(),
 	}}
 	err := r.readAll()
 	if err == nil {

@@ -59,7 +59,7 @@ type segments struct {
 	folder
 	fullSize     int64
 	lastSequence uint64
-	chores       syncx.Bell
+	tasks        syncx.Bell
 	reach        *reachFile
 	// newest is the last file that reach was told of, and opened is where the log ended at the start.
 	newest extent
@@ -92,7 +92,7 @@ func (ss *segments) roomFor(b batch) *segment {
 	}
 	ss.ample = current.offset(b.end()) < current.size/4*3
 	if ss.next == nil && current.offset(b.end()) > current.size/2 {
-		ss.chores.Ring()
+		ss.tasks.Ring()
 	}
 	return current
 }
@@ -102,7 +102,7 @@ func (ss *segments) trim(before Position) {
 	defer ss.mu.Unlock()
 	if before > ss.trimmed {
 		ss.trimmed = before
-		ss.chores.Ring()
+		ss.tasks.Ring()
 	}
 }
 
@@ -125,7 +125,7 @@ func (ss *segments) read(into []byte, at Position) error {
 }
 
 func (ss *segments) keep() error {
-	for range ss.chores {
+	for range ss.tasks {
 		if err := errors.Join(ss.removeSurplus(), ss.prepareNext()); err != nil {
 			return err
 		}

@@ -283,7 +283,7 @@ func (j *Jury) weigh(d *docket, h hearing) {
 	}
 }
 
-// countAgreement asks for a whole lap, since a row that changed after it was written is copied too, and is in no trail.
+// countAgreement asks for a whole lap, since a row that changed after it was written is copied too, and is in no running checksum.
 func (j *Jury) countAgreement(d *docket) {
 	switch {
 	case d.agreedSince == 0 || d.lap < d.agreedSince:

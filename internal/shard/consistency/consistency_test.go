@@ -60,8 +60,8 @@ func (c *court) hear(index uint64, slice *pb.Slice, own, a, b *pb.Digest) {
 func sum(n uint64) *pb.Digest { return &pb.Digest{Sum: n} }
 
 var (
-	trail, rows    = new(pb.Slice), &pb.Slice{From: &pb.Bookmark{Row: []byte("r")}}
-	copied, broken = &pb.Digest{Sum: 1, Copied: true}, &pb.Digest{Sum: 9, Broken: "entry 3"}
+	runningSum, rows = new(pb.Slice), &pb.Slice{From: &pb.Bookmark{Row: []byte("r")}}
+	copied, broken   = &pb.Digest{Sum: 1, Copied: true}, &pb.Digest{Sum: 9, Broken: "entry 3"}
 )
 
 func TestVerdicts(t *testing.T) {
@@ -101,7 +101,7 @@ func TestVerdicts(t *testing.T) {
 			require.Equal(t, want.rivals, c.dispute.GetRivals())
 			require.Equal(t, want.finding == "", len(c.found) == 0)
 			require.Contains(t, c.found[0], want.finding)
-			c.Own(&pb.Digest{Index: 3}, trail, 2)
+			c.Own(&pb.Digest{Index: 3}, runningSum, 2)
 			require.Equal(t, want.rivals == nil, len(c.found) == 0, "after a whole lap, only a dispute is left")
 		})
 	}
@@ -114,12 +114,12 @@ func TestOnlyItsOwnSliceOrTheLossOfItsRivalsEndsADispute(t *testing.T) {
 		voters []string
 		ends   bool
 	}{
-		"another slice":           {slice: trail, a: sum(1), b: sum(1)},
+		"another slice":           {slice: runningSum, a: sum(1), b: sum(1)},
 		"the rival is away":       {slice: rows, a: copied},
 		"the rival agrees":        {slice: rows, b: copied, ends: true},
 		"the rival was outvoted":  {slice: rows, b: &pb.Digest{Sum: 2, Outvoted: true}, ends: true},
 		"a majority":              {slice: rows, a: sum(1), ends: true},
-		"the rival was abandoned": {slice: trail, voters: []string{"a"}, ends: true},
+		"the rival was abandoned": {slice: runningSum, voters: []string{"a"}, ends: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCourt()
@@ -137,7 +137,7 @@ func TestOnlyItsOwnSliceOrTheLossOfItsRivalsEndsADispute(t *testing.T) {
 func TestACopyJoinsTheDisputeOfItsSource(t *testing.T) {
 	c, source := newCourt(), &pb.Digest{Sum: 1, Dispute: &pb.Dispute{Slice: rows, Rivals: []string{"b"}}}
 	c.silent = []string{"b"}
-	for i, slice := range []*pb.Slice{trail, rows} {
+	for i, slice := range []*pb.Slice{runningSum, rows} {
 		c.hear(uint64(1+i), slice, copied, source, nil)
 		require.False(t, c.vouched)
 		require.Contains(t, c.dispute.GetRivals(), "b")
@@ -148,16 +148,16 @@ func TestADisputeThatVersion4StoredIsTriedAgain(t *testing.T) {
 	c := newCourt()
 	c.Resume(0, new(pb.Dispute))
 	require.Contains(t, c.found[0], "in dispute")
-	c.hear(1, trail, sum(1), copied, nil)
+	c.hear(1, runningSum, sum(1), copied, nil)
 	require.Equal(t, []string{"b"}, c.dispute.GetRivals())
-	c.hear(2, trail, sum(1), copied, sum(1))
+	c.hear(2, runningSum, sum(1), copied, sum(1))
 	require.Nil(t, c.dispute)
 }
 
 func TestAReplicaThatNoLongerVotesCanVouch(t *testing.T) {
 	c := newCourt()
 	c.voters = nil
-	c.hear(1, trail, sum(1), sum(2), nil)
+	c.hear(1, runningSum, sum(1), sum(2), nil)
 	require.False(t, c.vouched)
 	c.Theirs("b", &pb.Digest{Index: 1, Sum: 1})
 	require.True(t, c.vouched)
@@ -202,18 +202,18 @@ func TestACopyIsConfirmedByAWholeLapAtWhichAllThreeAgree(t *testing.T) {
 
 func TestADisputeOutlastsAReplicaThatStartsOrStops(t *testing.T) {
 	c := newCourt()
-	c.hear(1, trail, sum(2), sum(1), copied)
+	c.hear(1, runningSum, sum(2), sum(1), copied)
 	c.voters, c.stopped = nil, true
-	c.hear(2, trail, sum(2), nil, nil)
+	c.hear(2, runningSum, sum(2), nil, nil)
 	require.NotNil(t, c.dispute)
 	require.False(t, c.Copying(0, 9))
 }
 
 func TestAReplayOfAnEarlierComparisonEndsNoDispute(t *testing.T) {
 	before, c := newCourt(), newCourt()
-	before.hear(7, trail, sum(2), sum(1), copied)
+	before.hear(7, runningSum, sum(2), sum(1), copied)
 	c.Resume(0, before.dispute)
-	c.hear(3, trail, sum(1), sum(1), sum(1))
+	c.hear(3, runningSum, sum(1), sum(1), sum(1))
 	require.False(t, c.Copying(0, 9))
 }
 
@@ -255,7 +255,7 @@ func TestADisputedReplicaTakesACopyThoughOneOfThoseThatDecidedWasCopiedSince(t *
 		"it was in dispute":    {8, &pb.Digest{Sum: 1, Dispute: &pb.Dispute{Slice: rows}}, false},
 	} {
 		voice, c := newCourt(), newCourt()
-		voice.hear(want.index, trail, sum(1), want.third, nil)
+		voice.hear(want.index, runningSum, sum(1), want.third, nil)
 		c.Resume(0, &pb.Dispute{Slice: rows, Rivals: []string{"a"}, Index: 7})
 		c.Theirs("a", &pb.Digest{Sum: 1, Index: 20, MajorityAt: voice.majorityAt})
 		c.Theirs("b", &pb.Digest{Sum: 1, Index: 20, Copied: true, MajorityAt: 19})
@@ -276,14 +276,14 @@ func TestADisputedReplicaTakesACopyOnTheSitesVerdictThoughTheVoiceThatIsLeftHasF
 
 func TestTwoVoicesAnnounceAVerdictOnlyWhenTheThirdMayHaveMissedIt(t *testing.T) {
 	c := newCourt()
-	c.hear(1, trail, sum(1), sum(1), sum(1))
-	c.hear(2, trail, sum(1), sum(1), nil)
+	c.hear(1, runningSum, sum(1), sum(1), sum(1))
+	c.hear(2, runningSum, sum(1), sum(1), nil)
 	require.Empty(t, c.verdicts, "the third is heard")
 	c.silent = []string{"b"}
-	c.hear(3, trail, sum(1), copied, nil)
+	c.hear(3, runningSum, sum(1), copied, nil)
 	require.Empty(t, c.verdicts, "a copy is no voice")
 	for index := range uint64(4) {
-		c.hear(4+index, trail, sum(1), sum(1), nil)
+		c.hear(4+index, runningSum, sum(1), sum(1), nil)
 	}
 	require.Equal(t, []uint64{4, 5}, c.verdicts)
 

@@ -37,7 +37,7 @@ func tellUnproven(entries []multiraft.Entry, batches []*pb.Batch) {
 	}
 }
 
-// nextMarking proposes one batch at a time. No tenure begins until the last, so no host or courier sees work that is yet to be marked.
+// nextMarking proposes one batch at a time. No tenure begins until the last, so no host or outbox relay sees work that is yet to be marked.
 func (r *Replica) nextMarking(term uint64) ([]byte, multiraft.Waiter) {
 	if r.Paused(r.shard) || r.marking.Swap(true) {
 		return nil, nil

@@ -9,15 +9,15 @@ import (
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-// sendAbroad sends only parcels that the log says have set out, and only to the era that the log has for their site.
+// sendAbroad sends only outbox items that the log says have set out, and only to the era that the log has for their site.
 // A restored site can then tell the messages that it may have handled already from those that it cannot have.
-func (c *courier) sendAbroad(q *outgoing, parcels *pb.Parcels) {
+func (c *outboxRelay) sendAbroad(q *outgoing, outboxItems *pb.OutboxItems) {
 	site := shard.SiteOf(q.To)
-	era, unsent := c.EraOf(site), slices.IndexFunc(parcels.Parcels, func(p *pb.Parcel) bool { return p.FirstSentIn == 0 })
-	switch last := parcels.Parcels[len(parcels.Parcels)-1]; {
+	era, unsent := c.EraOf(site), slices.IndexFunc(outboxItems.OutboxItems, func(p *pb.OutboxItem) bool { return p.FirstSentIn == 0 })
+	switch last := outboxItems.OutboxItems[len(outboxItems.OutboxItems)-1]; {
 	case era == 0:
 		c.end(q, trip{why: refusal.New(refusal.Unavailable, "the site %s is not known yet", site)})
-	case unsent == 0 || era != parcels.ToEra:
+	case unsent == 0 || era != outboxItems.ToEra:
 		c.recordSending(&pb.Sending{Site: site, Era: era, From: q.From, To: q.To, Position: last.Position, Index: last.Index}, func(recorded bool) {
 			if recorded {
 				c.end(q, trip{})
@@ -25,17 +25,17 @@ func (c *courier) sendAbroad(q *outgoing, parcels *pb.Parcels) {
 				c.end(q, trip{why: errUnrecorded})
 			}
 		})
-	case parcels.Gap:
+	case outboxItems.Gap:
 		c.end(q, trip{why: errGap})
 	default:
 		if unsent > 0 {
-			parcels.Parcels = parcels.Parcels[:unsent]
+			outboxItems.OutboxItems = outboxItems.OutboxItems[:unsent]
 		}
-		c.send(q, parcels)
+		c.send(q, outboxItems)
 	}
 }
 
-func (c *courier) recordSending(s *pb.Sending, done func(recorded bool)) {
+func (c *outboxRelay) recordSending(s *pb.Sending, done func(recorded bool)) {
 	submitted := c.submit(pb.Encode(&pb.Command{Command: &pb.Command_Sending{Sending: s}}), func(result *pb.Result) {
 		recorded := result != nil && result.Verdict == pb.Verdict_ACCEPTED
 		if recorded {
@@ -55,7 +55,7 @@ func (c *courier) recordSending(s *pb.Sending, done func(recorded bool)) {
 }
 
 // watchEras has a restored site sent what it forgot, even if nothing new is for it.
-func (c *courier) watchEras() {
+func (c *outboxRelay) watchEras() {
 	c.mu.Lock()
 	known := maps.Clone(c.eras)
 	c.mu.Unlock()
@@ -67,7 +67,7 @@ func (c *courier) watchEras() {
 }
 
 // watchForcings does the same for a shard that was forced to go on, here or in a site that this one has sent to.
-func (c *courier) watchForcings() {
+func (c *outboxRelay) watchForcings() {
 	if c.ForcingsOf == nil {
 		return
 	}
@@ -91,13 +91,13 @@ func (c *courier) watchForcings() {
 }
 
 // deliverNamed is Deliver, but tells another site which founding of this one sends.
-func (c *courier) deliverNamed(parcels *pb.Parcels, done func(*pb.Result)) {
-	if to := parcels.GetTo(); to == "" || shard.SiteOf(to) == shard.SiteOf(parcels.From) || c.Map().GetFounding() == 0 {
-		c.Deliver(parcels, done)
+func (c *outboxRelay) deliverNamed(outboxItems *pb.OutboxItems, done func(*pb.Result)) {
+	if to := outboxItems.GetTo(); to == "" || shard.SiteOf(to) == shard.SiteOf(outboxItems.From) || c.Map().GetFounding() == 0 {
+		c.Deliver(outboxItems, done)
 		return
 	}
 	founding := c.Map().Founding
-	c.Deliver(shard.NameFounding(parcels, founding), func(result *pb.Result) {
+	c.Deliver(shard.NameFounding(outboxItems, founding), func(result *pb.Result) {
 		if result.GetMarks() != nil {
 			result = &pb.Result{Marks: shard.MarksOfFounding(result.Marks, founding)}
 		}

@@ -72,7 +72,7 @@ func (r *Replica) untilAlarm(t *tenure) time.Duration {
 	if due, ok := r.state.NextDue(); ok {
 		pause = min(pause, time.UnixMilli(due).Sub(r.Clock.Reached()))
 	}
-	if due, now := r.state.NextChore(), t.clock(r.Clock.Uptime()); due < now+uint64(alarmRecheck.Milliseconds()) {
+	if due, now := r.state.NextTask(), t.clock(r.Clock.Uptime()); due < now+uint64(alarmRecheck.Milliseconds()) {
 		pause = min(pause, time.Duration(int64(due)-int64(now))*time.Millisecond)
 	}
 	return pause

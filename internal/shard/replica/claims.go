@@ -18,7 +18,7 @@ const (
 
 // claimTrip is the first trip of a queue that began with a claim.
 type claimTrip struct {
-	*courier
+	*outboxRelay
 	queue *outgoing
 }
 
@@ -26,8 +26,8 @@ func (t claimTrip) bytes() int {
 	return len(t.queue.From) + len(t.queue.Key) + len(t.queue.claim.Commitment)
 }
 
-// addClaims is told of shard.Applied.Claims. Those that cannot join a batch now go like any other parcel.
-func (c *courier) addClaims(claims []shard.LoneClaim) {
+// addClaims is told of shard.Applied.Claims. Those that cannot join a batch now go like any other outbox item.
+func (c *outboxRelay) addClaims(claims []shard.LoneClaim) {
 	now, trips := c.Clock.Uptime(), make([]claimTrip, 0, len(claims))
 	batches := shard.BatchesClaims(c.tenure.format.Load()) && !c.held()
 	claims = slices.Clone(claims)

@@ -13,9 +13,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-// claimant is a courier whose keys are all of one shard, and whose host records each grant at once.
+// claimant is an outbox relay whose keys are all of one shard, and whose host records each grant at once.
 type claimant struct {
-	*courier
+	*outboxRelay
 	batches [][]string
 	answers []func(*pb.Result)
 	offered []string
@@ -37,7 +37,7 @@ func newClaimant(format uint32) *claimant {
 	}}
 	t.format.Store(format)
 	r.tenure.Store(t)
-	c.courier = newCourier(r, t)
+	c.outboxRelay = newOutboxRelay(r, t)
 	return c
 }
 

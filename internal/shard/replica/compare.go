@@ -38,8 +38,8 @@ type comparison struct {
 	keysDoubted syncx.Bell
 	// rowsDoubted has rows for the next slice, which another replica has and this one may lack.
 	rowsDoubted chan [][]byte
-	// trailDoubtedAt is the uptime at which this leader last had the trails compared for a grant.
-	trailDoubtedAt atomic.Int64
+	// runningSumDoubtedAt is the uptime at which this leader last had the running checksums compared for a grant.
+	runningSumDoubtedAt atomic.Int64
 	// agreedAt is the last index at which another replica gave the same digest, and agreed fires when that moves.
 	agreedAt atomic.Uint64
 	agreed   syncx.Signal
@@ -49,7 +49,7 @@ type comparison struct {
 	unvouched, verdictDue atomic.Bool
 	// unprovenInTerm is the last term in which it gave up waiting for a voucher.
 	unprovenInTerm atomic.Uint64
-	// compared has the boot of each follower whose trail this replica, as leader, has had compared.
+	// compared has the boot of each follower whose running checksum this replica, as leader, has had compared.
 	compared map[multiraft.NodeID]uint64
 	// spentTerm is the last whose tenure a doubt has ended. A term has only one.
 	spentTerm atomic.Uint64
@@ -60,7 +60,7 @@ func (c *comparison) open(rules uint32) {
 	c.busy, c.doubted, c.weighed, c.hurried = make(chan struct{}, 1), syncx.NewBell(), syncx.NewBell(), syncx.NewBell()
 	c.compared, c.keysDoubted = map[multiraft.NodeID]uint64{}, syncx.NewBell()
 	c.rowsDoubted = make(chan [][]byte, 1)
-	c.unvouched.Store(shard.LeavesTrail(rules))
+	c.unvouched.Store(shard.LeavesRunningSum(rules))
 }
 
 // Hurry has a shard's leader compare its next slice soon.

@@ -49,7 +49,7 @@ func finishAtEachRing(ctx context.Context, bell syncx.Bell, work func(context.Co
 }
 
 // closeGaps sends restored sites and forced shards, from the senders' journals, what they have lost and this shard no longer keeps. It reports whether no gap is left.
-func (c *courier) closeGaps(ctx context.Context) bool {
+func (c *outboxRelay) closeGaps(ctx context.Context) bool {
 	var left atomic.Bool
 	var failedSites sync.Map
 	var closing sync.WaitGroup
@@ -89,7 +89,7 @@ func (c *courier) closeGaps(ctx context.Context) bool {
 }
 
 // closeGap can be cut short and repeated at any point, since the receiver's marks say how far it came.
-func (c *courier) closeGap(ctx context.Context, gap shard.Gap) error {
+func (c *outboxRelay) closeGap(ctx context.Context, gap shard.Gap) error {
 	e := gap.Envelope
 	asked, err := c.deliverNow(ctx, e)
 	if err != nil {
@@ -110,7 +110,7 @@ func (c *courier) closeGap(ctx context.Context, gap shard.Gap) error {
 	return c.recordNow(ctx, &pb.Sending{Site: shard.SiteOf(e.GetTo()), Era: e.ToEra, ToForcings: e.GetToForcings(), From: e.From, To: e.GetTo(), GapClosed: true})
 }
 
-func (c *courier) recordNow(ctx context.Context, s *pb.Sending) error {
+func (c *outboxRelay) recordNow(ctx context.Context, s *pb.Sending) error {
 	_, err := await(ctx, func(done func(*pb.Result)) {
 		if !c.submit(pb.Encode(&pb.Command{Command: &pb.Command_Sending{Sending: s}}), done) {
 			done(nil)
@@ -120,7 +120,7 @@ func (c *courier) recordNow(ctx context.Context, s *pb.Sending) error {
 }
 
 // resend delivers the part of a stretch that is past the receiver's marks.
-func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept, marks *pb.Marks) error {
+func (c *outboxRelay) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept, marks *pb.Marks) error {
 	last, after := stretch.Last, stretch.FirstPosition-1
 	if !shard.Lacks(marks, last) {
 		return nil
@@ -146,7 +146,7 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 		if err != nil {
 			return err
 		}
-		var parcels []*pb.Parcel
+		var outboxItems []*pb.OutboxItem
 		for _, linked := range entries[:min(uint64(len(entries)), last.Position-after)] {
 			entry, lostSince := linked.Entry, int64(0)
 			if forced {
@@ -155,15 +155,15 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 			echo := shard.EchoOfMessages(entry, gap.Envelope.FromCuts)
 			for i, message := range entry.Messages {
 				if message.To == gap.Envelope.GetTo() && (entry.Position < last.Position || uint32(i) <= last.Index) && !gap.Discards.Has(entry.Position, uint32(i)) {
-					parcels = append(parcels, &pb.Parcel{
-						Position: entry.Position, Index: uint32(i), Content: &pb.Parcel_Message{Message: message},
+					outboxItems = append(outboxItems, &pb.OutboxItem{
+						Position: entry.Position, Index: uint32(i), Content: &pb.OutboxItem_Message{Message: message},
 						Era: last.Era, Leaps: last.Leaps, EchoMs: echo.MS, EchoUntilUnixMs: echo.UntilUnixMS,
 						FirstSentIn: firstSentIn, LostSinceUnixMs: lostSince,
 					})
 				}
 			}
 		}
-		if err := c.deliverAll(ctx, gap.Envelope, parcels); err != nil {
+		if err := c.deliverAll(ctx, gap.Envelope, outboxItems); err != nil {
 			return err
 		}
 		after += uint64(len(entries))
@@ -172,7 +172,7 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 }
 
 // entriesAfter tells a lost segment from one that is away. A limit of 0 is a whole page.
-func (c *courier) entriesAfter(ctx context.Context, subject string, after uint64, limit uint32) ([]*tesselv1.JournalEntry, error) {
+func (c *outboxRelay) entriesAfter(ctx context.Context, subject string, after uint64, limit uint32) ([]*tesselv1.JournalEntry, error) {
 	ctx, cancel := context.WithTimeout(ctx, gapTime)
 	defer cancel()
 	answer, err := c.Ask(ctx, &pb.Query{PassesOverLost: true, Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: subject, After: after, Limit: limit}}})
@@ -184,30 +184,30 @@ func (c *courier) entriesAfter(ctx context.Context, subject string, after uint64
 }
 
 // deliverAll goes on for as long as the receiver takes some.
-func (c *courier) deliverAll(ctx context.Context, envelope *pb.Parcels, parcels []*pb.Parcel) error {
-	for len(parcels) > 0 {
+func (c *outboxRelay) deliverAll(ctx context.Context, envelope *pb.OutboxItems, outboxItems []*pb.OutboxItem) error {
+	for len(outboxItems) > 0 {
 		front := envelope.CloneVT()
-		for bytes := 0; len(front.Parcels) < min(len(parcels), gapItems) && bytes < gapBytes; {
-			next := parcels[len(front.Parcels)]
-			front.Parcels, bytes = append(front.Parcels, next), bytes+next.SizeVT()
+		for bytes := 0; len(front.OutboxItems) < min(len(outboxItems), gapItems) && bytes < gapBytes; {
+			next := outboxItems[len(front.OutboxItems)]
+			front.OutboxItems, bytes = append(front.OutboxItems, next), bytes+next.SizeVT()
 		}
 		result, err := c.deliverNow(ctx, front)
 		if err != nil {
 			return err
 		}
-		taken := slices.IndexFunc(parcels, func(p *pb.Parcel) bool {
+		taken := slices.IndexFunc(outboxItems, func(p *pb.OutboxItem) bool {
 			return p.Position == result.Delivered.GetPosition() && p.Index == result.Delivered.GetIndex()
 		})
 		if taken < 0 {
 			return errNoAnswer
 		}
-		parcels = parcels[taken+1:]
+		outboxItems = outboxItems[taken+1:]
 	}
 	return nil
 }
 
-func (c *courier) deliverNow(ctx context.Context, parcels *pb.Parcels) (*pb.Result, error) {
-	return await(ctx, func(done func(*pb.Result)) { c.deliverNamed(parcels, done) })
+func (c *outboxRelay) deliverNow(ctx context.Context, outboxItems *pb.OutboxItems) (*pb.Result, error) {
+	return await(ctx, func(done func(*pb.Result)) { c.deliverNamed(outboxItems, done) })
 }
 
 // await returns the result of a command, if it is accepted in time.

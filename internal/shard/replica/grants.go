@@ -58,8 +58,8 @@ func (r *Replica) confirmGrants(g granting) {
 		return
 	}
 	r.hasGranted.Store(true)
-	index, trail := r.state.Trail()
-	q := &pb.Question{Index: index, About: &pb.Question_Grants{Grants: &pb.Grants{Trail: trail, BatchedFrom: g.batchedFrom, Lone: g.lone}}}
+	index, runningSum := r.state.RunningSum()
+	q := &pb.Question{Index: index, About: &pb.Question_Grants{Grants: &pb.Grants{RunningSum: runningSum, BatchedFrom: g.batchedFrom, Lone: g.lone}}}
 	held := g.held
 	if started := r.tasks.Go(func(ctx context.Context) { release(held, r.confirmed(ctx, q)) }); !started {
 		release(held, false)
@@ -88,28 +88,28 @@ func (r *Replica) confirmed(ctx context.Context, q *pb.Question) bool {
 		case pb.Opinion_AGREES:
 			return true
 		case pb.Opinion_DIFFERS:
-			r.doubtTrail()
+			r.doubtRunningSum()
 		case pb.Opinion_CANNOT_TELL:
 		}
 	}
 	return false
 }
 
-// doubtTrail has the trails compared, unless the last such comparison may still await its verdict.
-func (r *Replica) doubtTrail() {
+// doubtRunningSum has the running checksums compared, unless the last such comparison may still await its verdict.
+func (r *Replica) doubtRunningSum() {
 	c, now := &r.comparison, int64(r.Clock.Uptime())
-	if at := c.trailDoubtedAt.Load(); (at == 0 || now-at >= int64(vouchPatience)) && c.trailDoubtedAt.CompareAndSwap(at, now) {
+	if at := c.runningSumDoubtedAt.Load(); (at == 0 || now-at >= int64(vouchPatience)) && c.runningSumDoubtedAt.CompareAndSwap(at, now) {
 		c.due.CompareAndSwap(nil, new(pb.Slice))
 		r.group.Notify()
 	}
 }
 
-// stanceOnGrants takes equal trails as proof for the live keys. For the sealed ones this replica may have taken the leader's word.
+// stanceOnGrants takes equal running checksums as proof for the live keys. For the sealed ones this replica may have taken the leader's word.
 func (r *Replica) stanceOnGrants(ctx context.Context, index uint64, g *pb.Grants) pb.Opinion_Stance {
-	switch trail, kept := r.trails.at(index); {
+	switch runningSum, kept := r.runningSums.at(index); {
 	case !kept:
 		return pb.Opinion_CANNOT_TELL
-	case trail != g.Trail:
+	case runningSum != g.RunningSum:
 		return pb.Opinion_DIFFERS
 	case g.BatchedFrom != 0 && g.BatchedFrom <= r.state.ChecksFindingsAfter():
 		return pb.Opinion_CANNOT_TELL

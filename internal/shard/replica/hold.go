@@ -10,8 +10,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
-// Hold keeps a leader from carrying parcels, and from taking any off its queues. Steps go on.
-// The states that all shards pass through while all are held agree on every parcel.
+// Hold keeps a leader from carrying outbox items, and from taking any off its queues. Steps go on.
+// The states that all shards pass through while all are held agree on every outbox item.
 type Hold struct {
 	replica *Replica
 	tenure  *tenure
@@ -36,7 +36,7 @@ func (r *Replica) Hold(atMost time.Duration) (*Hold, error) {
 	return &Hold{replica: r, tenure: t, lapse: time.AfterFunc(atMost, lift), lift: lift}, nil
 }
 
-// End ends the hold. It fails if a parcel may have been carried since the hold began.
+// End ends the hold. It fails if an outbox item may have been carried since the hold began.
 func (h *Hold) End(ctx context.Context) error {
 	unbroken := h.lapse.Stop()
 	if h.lift(); !unbroken {
@@ -52,6 +52,6 @@ func (h *Hold) End(ctx context.Context) error {
 }
 
 // held is also true once the tenure has ended, since the next leader may be held.
-func (c *courier) held() bool {
+func (c *outboxRelay) held() bool {
 	return c.tenure.holds.Load() > 0 || c.Replica.tenure.Load() != c.tenure
 }

@@ -18,7 +18,7 @@ import (
 const importTime = 10 * time.Second
 
 // importKeys makes some of the shard's keys used for good.
-func (c *courier) importKeys(ctx context.Context, keys []string) error {
+func (c *outboxRelay) importKeys(ctx context.Context, keys []string) error {
 	claims := &pb.Claims{Keys: keys}
 	for range keys {
 		claims.Subjects, claims.Commitments = append(claims.Subjects, shard.ImporterSubject), append(claims.Commitments, shard.ImporterCommitment)
@@ -35,9 +35,9 @@ func (c *courier) importKeys(ctx context.Context, keys []string) error {
 }
 
 // importHeldKey takes a key from a holder that might give it up, or be granted it late. Lost steps may have let another use it.
-func (c *courier) importHeldKey(ctx context.Context, key string) error {
-	front := &pb.Parcels{From: shard.ImporterSubject, Destination: &pb.Parcels_Key{Key: key}, Parcels: []*pb.Parcel{
-		{Position: 1, Content: &pb.Parcel_Claim{Claim: shard.ImporterCommitment}},
+func (c *outboxRelay) importHeldKey(ctx context.Context, key string) error {
+	front := &pb.OutboxItems{From: shard.ImporterSubject, Destination: &pb.OutboxItems_Key{Key: key}, OutboxItems: []*pb.OutboxItem{
+		{Position: 1, Content: &pb.OutboxItem_Claim{Claim: shard.ImporterCommitment}},
 	}}
 	for try, began := 1, c.Clock.Uptime(); ; try++ {
 		result, err := c.applyOwn(ctx, &pb.Command{Command: &pb.Command_Deliver{Deliver: front}})
@@ -57,7 +57,7 @@ func (c *courier) importHeldKey(ctx context.Context, key string) error {
 func isGranted(d *pb.Delivered) bool { return len(d.GetVerdicts()) == 1 && d.Verdicts[0].Granted }
 
 // keepsForGood lets later denials go on naming the commitment that used a key. One that cannot be read may not keep it.
-func (c *courier) keepsForGood(ctx context.Context, holder *pb.KeyHolder) bool {
+func (c *outboxRelay) keepsForGood(ctx context.Context, holder *pb.KeyHolder) bool {
 	ctx, cancel := context.WithTimeout(ctx, holderTime)
 	defer cancel()
 	which := &tesselv1.GetCommitmentRequest{Subject: holder.Subject, Id: holder.Commitment}

@@ -52,7 +52,7 @@ func (r *Replica) addFindings(s *submission) {
 	}
 }
 
-// unreadKeysLife is longer than a courier's pause between two tries.
+// unreadKeysLife is longer than an outbox relay's pause between two tries.
 const unreadKeysLife = 10 * time.Second
 
 // unreadKeys is what a server knows of the claims that it has put off.

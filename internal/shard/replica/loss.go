@@ -52,7 +52,7 @@ func (r *Replica) openLosses() *tesselv1.Stalled {
 
 // answerLoss may be asked the same again, as any query is.
 func (r *Replica) answerLoss(ctx context.Context, t *tenure, ask *pb.AskLoss) *pb.Answer {
-	writtenOff, err := t.courier.rule(ctx, ask.Ruling)
+	writtenOff, err := t.outboxRelay.rule(ctx, ask.Ruling)
 	if err != nil {
 		return shard.Refused(refusal.From(err))
 	}
@@ -70,13 +70,13 @@ func (r *Replica) answerLoss(ctx context.Context, t *tenure, ask *pb.AskLoss) *p
 		return a.LeaseMs == 0
 	})
 	if loss.WrittenOff = shard.WithWrittenOff(loss.WrittenOff, writtenOff); ask.ListsWaiting {
-		loss.Waiting = t.courier.waitingForLostFiles(ctx)
+		loss.Waiting = t.outboxRelay.waitingForLostFiles(ctx)
 	}
 	return answer
 }
 
 // rule carries out an operator's ruling, which may be nil.
-func (c *courier) rule(ctx context.Context, ruling *pb.LossRuling) (writtenOff []*tesselv1.LostFiles, _ error) {
+func (c *outboxRelay) rule(ctx context.Context, ruling *pb.LossRuling) (writtenOff []*tesselv1.LostFiles, _ error) {
 	if ruling == nil {
 		return nil, nil
 	}
@@ -102,7 +102,7 @@ func (c *courier) rule(ctx context.Context, ruling *pb.LossRuling) (writtenOff [
 	return nil, nil
 }
 
-func (c *courier) recordRuling(ctx context.Context, ruling *pb.LossRuling) (err error) {
+func (c *outboxRelay) recordRuling(ctx context.Context, ruling *pb.LossRuling) (err error) {
 	if command := shard.RuleOnLoss(c.tenure.format.Load(), ruling); command != nil {
 		_, err = c.applyOwn(ctx, command)
 	}

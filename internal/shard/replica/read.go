@@ -50,7 +50,7 @@ func (r *Replica) ownAnswer(ctx context.Context, t *tenure, q *pb.Query) *pb.Ans
 
 // asLeader adds to an answer what only the leader knows.
 func (r *Replica) asLeader(ctx context.Context, t *tenure, q *pb.Query, answer *pb.Answer) *pb.Answer {
-	answer = t.courier.explain(r.withSurvivors(ctx, q, r.withAbandonments(answer)))
+	answer = t.outboxRelay.explain(r.withSurvivors(ctx, q, r.withAbandonments(answer)))
 	return r.withBounds(r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, r.withDates(q, answer)))))
 }
 

@@ -36,7 +36,7 @@ func (r *Replica) recheckKeys(ctx context.Context, t *tenure) {
 	if err != nil || progress.Done {
 		return
 	}
-	c, wentAhead := t.courier, false
+	c, wentAhead := t.outboxRelay, false
 	for savedAt := r.Clock.Uptime(); !progress.Done && ctx.Err() == nil; {
 		next, err := c.recheckPage(ctx, progress, false)
 		if writtenOff := c.lost.noteRecheck(shard.MetLostHistory(err)); writtenOff { // It has been past the loss by now.
@@ -62,7 +62,7 @@ func (r *Replica) recheckKeys(ctx context.Context, t *tenure) {
 }
 
 // recheckPastLosses records no progress, since a lost segment may be put back.
-func (c *courier) recheckPastLosses(ctx context.Context, at *pb.KeyRecheck) {
+func (c *outboxRelay) recheckPastLosses(ctx context.Context, at *pb.KeyRecheck) {
 	for !at.Done {
 		if next, err := c.recheckPage(ctx, at, true); err == nil {
 			at = next
@@ -72,7 +72,7 @@ func (c *courier) recheckPastLosses(ctx context.Context, at *pb.KeyRecheck) {
 	}
 }
 
-func (c *courier) recheckPage(ctx context.Context, from *pb.KeyRecheck, passOverLost bool) (*pb.KeyRecheck, error) {
+func (c *outboxRelay) recheckPage(ctx context.Context, from *pb.KeyRecheck, passOverLost bool) (*pb.KeyRecheck, error) {
 	list := &tesselv1.ListCommitmentsRequest{PageToken: from.PageToken, Limit: recheckPage}
 	answer, err := c.askShard(ctx, c.shard, &pb.Query{Reader: true, PassesOverLost: passOverLost, Query: &pb.Query_Commitments{Commitments: list}})
 	if err != nil {
@@ -90,15 +90,15 @@ func (c *courier) recheckPage(ctx context.Context, from *pb.KeyRecheck, passOver
 }
 
 // claimAgain tries for a while, since a claim is put off while its row comes from the archive.
-func (c *courier) claimAgain(ctx context.Context, user *tesselv1.Commitment) error {
+func (c *outboxRelay) claimAgain(ctx context.Context, user *tesselv1.Commitment) error {
 	if err := c.rechecks.Wait(ctx); err != nil {
 		return err
 	}
-	parcel, err := c.lastWordOf(ctx, user)
-	if parcel.GetClaim() == "" {
+	outboxItem, err := c.lastWordOf(ctx, user)
+	if outboxItem.GetClaim() == "" {
 		return err
 	}
-	front := &pb.Parcels{From: user.Subject, Destination: &pb.Parcels_Key{Key: user.Promise.Key}, Parcels: []*pb.Parcel{parcel}}
+	front := &pb.OutboxItems{From: user.Subject, Destination: &pb.OutboxItems_Key{Key: user.Promise.Key}, OutboxItems: []*pb.OutboxItem{outboxItem}}
 	for try, began := 1, c.Clock.Uptime(); ; try++ {
 		for c.held() && ctx.Err() == nil {
 			syncx.Sleep(ctx, holdPoll)

@@ -29,7 +29,7 @@ func (r *Replica) reclaimKeys(ctx context.Context, t *tenure) {
 		return
 	}
 	for id := range uint32(len(r.claims)) {
-		if whole := t.courier.sweep(ctx, id); ctx.Err() != nil {
+		if whole := t.outboxRelay.sweep(ctx, id); ctx.Err() != nil {
 			return
 		} else if !whole {
 			record |= shard.ReclaimedInPart
@@ -42,7 +42,7 @@ func (r *Replica) reclaimKeys(ctx context.Context, t *tenure) {
 	r.Log.Info("the keys of the commitments that survived an abandonment are claimed again", "shard", r.shard)
 	for {
 		if shard.RecordsReclaiming(t.format.Load()) {
-			if _, err := t.courier.applyOwn(ctx, &pb.Command{Command: &pb.Command_KeysReclaimed{KeysReclaimed: record}}); err == nil {
+			if _, err := t.outboxRelay.applyOwn(ctx, &pb.Command{Command: &pb.Command_KeysReclaimed{KeysReclaimed: record}}); err == nil {
 				return
 			}
 		}
@@ -53,7 +53,7 @@ func (r *Replica) reclaimKeys(ctx context.Context, t *tenure) {
 }
 
 // sweep goes through one shard's commitments. It tries each page until the context ends, and reports whether it passed over none.
-func (c *courier) sweep(ctx context.Context, id uint32) (whole bool) {
+func (c *outboxRelay) sweep(ctx context.Context, id uint32) (whole bool) {
 	whole = true
 	anyExpired := false
 	for token := ""; ; {
@@ -78,7 +78,7 @@ func (c *courier) sweep(ctx context.Context, id uint32) (whole bool) {
 	}
 }
 
-func (c *courier) sweepPage(ctx context.Context, id uint32, page *tesselv1.ListCommitmentsRequest, lost bool) (next string, passedExpired bool, _ error) {
+func (c *outboxRelay) sweepPage(ctx context.Context, id uint32, page *tesselv1.ListCommitmentsRequest, lost bool) (next string, passedExpired bool, _ error) {
 	answer, err := c.askShard(ctx, id, &pb.Query{Reader: true, PassesOverLost: lost, Query: &pb.Query_Commitments{Commitments: page}})
 	if err != nil {
 		return "", false, err
@@ -103,7 +103,7 @@ func (c *courier) sweepPage(ctx context.Context, id uint32, page *tesselv1.ListC
 }
 
 // reclaimKey does for one key what the sweep does for all.
-func (c *courier) reclaimKey(ctx context.Context, key string, passOverLost bool) error {
+func (c *outboxRelay) reclaimKey(ctx context.Context, key string, passOverLost bool) error {
 	users, err := c.usersOf(ctx, key, passOverLost)
 	if err != nil {
 		return err
@@ -133,7 +133,7 @@ func reclaimRank(user *tesselv1.Commitment) int {
 }
 
 // usersOf lists the site's commitments under a chosen key.
-func (c *courier) usersOf(ctx context.Context, key string, passOverLost bool) (users []*tesselv1.Commitment, _ error) {
+func (c *outboxRelay) usersOf(ctx context.Context, key string, passOverLost bool) (users []*tesselv1.Commitment, _ error) {
 	var mu sync.Mutex
 	var reads errgroup.Group
 	for id := range uint32(len(c.claims)) {
@@ -158,21 +158,21 @@ func (c *courier) usersOf(ctx context.Context, key string, passOverLost bool) (u
 }
 
 // reclaim repeats a commitment's unclaim, or its claim if that was granted. It takes no key from another holder.
-func (c *courier) reclaim(ctx context.Context, user *tesselv1.Commitment) (contested bool, _ error) {
-	parcel, err := c.lastWordOf(ctx, user)
-	if parcel == nil {
+func (c *outboxRelay) reclaim(ctx context.Context, user *tesselv1.Commitment) (contested bool, _ error) {
+	outboxItem, err := c.lastWordOf(ctx, user)
+	if outboxItem == nil {
 		return false, err
 	}
 	for c.held() && ctx.Err() == nil { // What was read may be newer than a backup's copy of the commitment's shard.
 		syncx.Sleep(ctx, holdPoll)
 	}
-	front := &pb.Parcels{From: user.Subject, Destination: &pb.Parcels_Key{Key: user.Promise.Key}, Parcels: []*pb.Parcel{parcel}}
+	front := &pb.OutboxItems{From: user.Subject, Destination: &pb.OutboxItems_Key{Key: user.Promise.Key}, OutboxItems: []*pb.OutboxItem{outboxItem}}
 	result, err := c.applyOwn(ctx, &pb.Command{Command: &pb.Command_Deliver{Deliver: front}})
 	return result.GetContested() != nil, err
 }
 
 // lastWordOf returns nil for a commitment whose claim is still on its way, was denied, or was never made. An early release counts as a grant.
-func (c *courier) lastWordOf(ctx context.Context, user *tesselv1.Commitment) (*pb.Parcel, error) {
+func (c *outboxRelay) lastWordOf(ctx context.Context, user *tesselv1.Commitment) (*pb.OutboxItem, error) {
 	if commitment.OfRejectedStep(user) {
 		return nil, nil
 	}
@@ -196,13 +196,13 @@ func (c *courier) lastWordOf(ctx context.Context, user *tesselv1.Commitment) (*p
 		if stale, err := c.mayBeStale(ctx, user); stale || err != nil {
 			return nil, err
 		}
-		return &pb.Parcel{Position: user.OpenedAt, Content: &pb.Parcel_Unclaim{Unclaim: user.Id}}, nil
+		return &pb.OutboxItem{Position: user.OpenedAt, Content: &pb.OutboxItem_Unclaim{Unclaim: user.Id}}, nil
 	}
-	return &pb.Parcel{Position: user.OpenedAt, Content: &pb.Parcel_Claim{Claim: user.Id}}, nil
+	return &pb.OutboxItem{Position: user.OpenedAt, Content: &pb.OutboxItem_Claim{Claim: user.Id}}, nil
 }
 
 // mayBeStale reports whether a tractor may have settled a commitment in a step that an abandonment kept. Such a step frees no key.
-func (c *courier) mayBeStale(ctx context.Context, user *tesselv1.Commitment) (bool, error) {
+func (c *outboxRelay) mayBeStale(ctx context.Context, user *tesselv1.Commitment) (bool, error) {
 	answer, err := c.askAbout(ctx, &pb.Query{AsksIfStale: true, Query: &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: user.Subject, Id: user.Id}}})
 	if err != nil || answer.MayBeStale != nil {
 		return answer.GetMayBeStale(), err
@@ -215,7 +215,7 @@ func (c *courier) mayBeStale(ctx context.Context, user *tesselv1.Commitment) (bo
 	return d.GetTractor() != nil || d.GetHolder().IsTractor(), err
 }
 
-func (c *courier) visitInbox(ctx context.Context, id string, visit func(*tesselv1.InboxItem)) error {
+func (c *outboxRelay) visitInbox(ctx context.Context, id string, visit func(*tesselv1.InboxItem)) error {
 	for after := uint64(0); ; {
 		answer, err := c.askAbout(ctx, &pb.Query{Query: &pb.Query_Inbox{Inbox: &pb.ReadInbox{Subject: id, After: after}}})
 		if len(answer.GetInbox().GetItems()) == 0 {
@@ -228,18 +228,18 @@ func (c *courier) visitInbox(ctx context.Context, id string, visit func(*tesselv
 	}
 }
 
-func (c *courier) askAbout(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+func (c *outboxRelay) askAbout(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 	return c.askShard(ctx, subject.Shard(q.Subject(), len(c.claims)), q)
 }
 
-func (c *courier) askShard(ctx context.Context, id uint32, q *pb.Query) (*pb.Answer, error) {
+func (c *outboxRelay) askShard(ctx context.Context, id uint32, q *pb.Query) (*pb.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, gapTime)
 	defer cancel()
 	return c.AskShard(ctx, id, q)
 }
 
 // applyOwn logs a command of the leader's own, in this tenure and unvetted. That a key is contested is no error.
-func (c *courier) applyOwn(ctx context.Context, command *pb.Command) (*pb.Result, error) {
+func (c *outboxRelay) applyOwn(ctx context.Context, command *pb.Command) (*pb.Result, error) {
 	return await(ctx, func(done func(*pb.Result)) {
 		commands, all := pb.Alone(pb.Encode(command), func(result *pb.Result) {
 			if result.GetContested() != nil {

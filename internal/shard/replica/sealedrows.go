@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// rowTime is how long a claim waits for a sealed row. It allows only for another server, since the claim's courier soon tries again.
+	// rowTime is how long a claim waits for a sealed row. It allows only for another server, since the claim's outbox relay soon tries again.
 	rowTime = 5 * time.Millisecond
 	// A shard reads rowReaders rows at once. Up to mostSealedRows wait for that, or for their claims to come again.
 	rowReaders     = 64

@@ -16,7 +16,7 @@ import (
 const foundAtOnce = 256
 
 // searchWhenDue looks for what earlier releases delivered to a site, if that is restored.
-func (c *courier) searchWhenDue(ctx context.Context, site string) {
+func (c *outboxRelay) searchWhenDue(ctx context.Context, site string) {
 	if upgraded, err := c.state.Upgraded(); !upgraded && err == nil {
 		return
 	}
@@ -36,7 +36,7 @@ func (c *courier) searchWhenDue(ctx context.Context, site string) {
 	})
 }
 
-func (c *courier) search(ctx context.Context, site string) (unread error) {
+func (c *outboxRelay) search(ctx context.Context, site string) (unread error) {
 	for after, askedIn := "", uint64(0); ; {
 		page, err := c.state.Unsearched(site, after)
 		if err != nil || !page.Due && len(page.Journals) == 0 {
@@ -70,13 +70,13 @@ func (c *courier) search(ctx context.Context, site string) (unread error) {
 }
 
 // searchIsNeedless asks for the marks of any receiver there, since they also say what kind of backup its site comes from.
-func (c *courier) searchIsNeedless(ctx context.Context, site string, page shard.SearchPage) (bool, error) {
-	asked, err := c.deliverNow(ctx, &pb.Parcels{From: page.Journals[0].Subject, Destination: &pb.Parcels_To{To: site + "/log/any"}, ToEra: page.Era, Gap: true})
+func (c *outboxRelay) searchIsNeedless(ctx context.Context, site string, page shard.SearchPage) (bool, error) {
+	asked, err := c.deliverNow(ctx, &pb.OutboxItems{From: page.Journals[0].Subject, Destination: &pb.OutboxItems_To{To: site + "/log/any"}, ToEra: page.Era, Gap: true})
 	return asked.GetMarks().GetAfterUpgrade(), err
 }
 
 // searchPage adds each subject to the outcome, and says why the first that is unread is so.
-func (c *courier) searchPage(ctx context.Context, site string, journals []shard.JournalHead, outcome *pb.Search) (found []*pb.FoundQueue, unread error) {
+func (c *outboxRelay) searchPage(ctx context.Context, site string, journals []shard.JournalHead, outcome *pb.Search) (found []*pb.FoundQueue, unread error) {
 	finders, whole := make([]shard.Finder, len(journals)), make([]bool, len(journals))
 	var reads errgroup.Group
 	reads.SetLimit(gapsAtOnce)

@@ -1,6 +1,6 @@
 // Package replica runs a server's copies of shards. It joins each shard's Raft
 // group to its store, and does a leader's duties: batching commands, keeping
-// the shard's clock, fencing silent runs, waking subjects and carrying parcels.
+// the shard's clock, fencing silent runs, waking subjects and carrying outbox items.
 package replica
 
 import (
@@ -76,7 +76,7 @@ type Config struct {
 	// Paused says that a shard has no room for more. Whoever ends a pause notifies the shard's Raft group.
 	Paused func(shard uint32) bool
 	Outside
-	// Reachable says why a queue's parcels cannot be sent now, or returns nil. It must be quick.
+	// Reachable says why a queue's outbox items cannot be sent now, or returns nil. It must be quick.
 	Reachable func(shard.Queue) *tesselv1.Refusal
 	// EraOf returns the era of another site, or 0 if that is not known. It must be quick.
 	EraOf func(site string) uint64
@@ -85,8 +85,8 @@ type Config struct {
 	ForcingsOf func(site string, known []uint64) []uint64
 	// Site names this one.
 	Site string
-	// Deliver takes parcels to their destination's shard. done gets nil if they should be sent again later.
-	Deliver func(parcels *pb.Parcels, done func(*pb.Result))
+	// Deliver takes outbox items to their destination's shard. done gets nil if they should be sent again later.
+	Deliver func(outboxItems *pb.OutboxItems, done func(*pb.Result))
 	// TellSenders takes refusals to the shards of their messages' senders, and returns those to try again. It may be nil.
 	TellSenders func(context.Context, []*tesselv1.RefusedMessage) (later map[*tesselv1.RefusedMessage]bool)
 	// Submit takes a command to a shard of this site, and tries until it has a result.

@@ -36,7 +36,7 @@ func (r *Replica) countStalled(ctx context.Context, t *tenure) {
 		if err != nil {
 			r.Log.Error("counting what is parked", "shard", r.shard, "error", err)
 		}
-		t.stalled.Store(stored.Plus(t.courier.stuck()).Plus(r.openLosses()))
+		t.stalled.Store(stored.Plus(t.outboxRelay.stuck()).Plus(r.openLosses()))
 		if !syncx.Sleep(ctx, countStalledEvery) {
 			return
 		}
@@ -64,7 +64,7 @@ type resending struct {
 }
 
 // noteResend takes why that work has failed, or nil once it has ended.
-func (c *courier) noteResend(work resending, failure error) {
+func (c *outboxRelay) noteResend(work resending, failure error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if failure == nil {
@@ -81,7 +81,7 @@ func (c *courier) noteResend(work resending, failure error) {
 }
 
 // stuck counts the queues that have not moved for long, and logs one line for those that it had not found so before.
-func (c *courier) stuck() *tesselv1.Stalled {
+func (c *outboxRelay) stuck() *tesselv1.Stalled {
 	now, stalled := c.Clock.Uptime(), new(tesselv1.Stalled)
 	var oldest, news outgoing
 	count := func(q *outgoing) {
@@ -115,7 +115,7 @@ func (c *courier) stuck() *tesselv1.Stalled {
 }
 
 // explain adds to a description why its subject's messages wait, which only the leader knows.
-func (c *courier) explain(answer *pb.Answer) *pb.Answer {
+func (c *outboxRelay) explain(answer *pb.Answer) *pb.Answer {
 	d := answer.GetDescription()
 	for _, u := range d.GetUndelivered() {
 		now := c.Clock.Uptime()

@@ -18,7 +18,7 @@ import (
 const (
 	keysVettedAtOnce = 256
 	mostVettedKeys   = 1 << 16
-	gatherKeysFor    = courierRetry / 2
+	gatherKeysFor    = outboxRelayRetry / 2
 	// usedKeysAtOnce bounds those of a server for which every shard is asked for its commitments.
 	usedKeysAtOnce = 4
 )
@@ -57,7 +57,7 @@ func emptyVetting() *vetting {
 	return &vetting{ended: map[string]error{}, underWay: map[string]bool{}, due: syncx.NewBell(), used: make(chan string, keysVettedAtOnce)}
 }
 
-// putOff refuses a command about keys that are not vetted, and begins to vet them. Its courier tries again.
+// putOff refuses a command about keys that are not vetted, and begins to vet them. Its outbox relay tries again.
 func (t *tenure) putOff(command []byte) (refused *pb.Result) {
 	v := t.vetting.Load()
 	if v == nil {
@@ -103,7 +103,7 @@ func (r *Replica) vetKeys(ctx context.Context, t *tenure) {
 	var listers sync.WaitGroup
 	defer listers.Wait()
 	for range usedKeysAtOnce {
-		listers.Go(func() { v.vetUsed(ctx, t.courier) })
+		listers.Go(func() { v.vetUsed(ctx, t.outboxRelay) })
 	}
 	for {
 		select {
@@ -112,11 +112,11 @@ func (r *Replica) vetKeys(ctx context.Context, t *tenure) {
 		case <-v.due:
 		}
 		syncx.Sleep(ctx, gatherKeysFor)
-		r.vetTurns.take(ctx, r.Clock, func() { v.vetWaiting(ctx, t.courier) })
+		r.vetTurns.take(ctx, r.Clock, func() { v.vetWaiting(ctx, t.outboxRelay) })
 	}
 }
 
-func (v *vetting) vetWaiting(ctx context.Context, c *courier) {
+func (v *vetting) vetWaiting(ctx context.Context, c *outboxRelay) {
 	ctx, cancel := context.WithTimeout(ctx, gapTime)
 	defer cancel()
 	v.mu.Lock()
@@ -142,7 +142,7 @@ func (v *vetting) vetWaiting(ctx context.Context, c *courier) {
 
 var errManyUsedKeys = refusal.New(refusal.Unavailable, "many used keys wait for that")
 
-func (v *vetting) vetUsed(ctx context.Context, c *courier) {
+func (v *vetting) vetUsed(ctx context.Context, c *outboxRelay) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -167,7 +167,7 @@ func (v *vetting) end(key string, err error) {
 }
 
 // usedAmong returns the chosen keys under which the site may have a commitment. That is all of them if a shard does not say, as version 5 does not.
-func (c *courier) usedAmong(ctx context.Context, keys []string, swept bool) (used []string) {
+func (c *outboxRelay) usedAmong(ctx context.Context, keys []string, swept bool) (used []string) {
 	asked := new(pb.IdempotencyKeys)
 	for _, key := range keys {
 		asked.Keys = append(asked.Keys, subject.IdempotencyKey(c.Site, "", key))

@@ -43,7 +43,7 @@ func TestAForcedShardAsksAboutNewKeysTogether(t *testing.T) {
 					return &pb.Answer{Answer: &pb.Answer_UsedKeys{UsedKeys: &pb.IdempotencyKeys{Keys: used}}}, nil
 				}
 				r := &Replica{Config: &Config{Site: "yard", AskShard: ask, Clock: reachedClock{fault.NewFakeClock()}}, claims: make(claimBatches, shards), vetTurns: make(turns, 1), listTurns: make(turns, 2)}
-				leader := &tenure{courier: &courier{Replica: r}}
+				leader := &tenure{outboxRelay: &outboxRelay{Replica: r}}
 				leader.vetting.Store(emptyVetting())
 				go r.vetKeys(t.Context(), leader)
 
@@ -53,7 +53,7 @@ func TestAForcedShardAsksAboutNewKeysTogether(t *testing.T) {
 				}
 				command := pb.Encode(&pb.Command{Command: &pb.Command_Claims{Claims: claims}})
 				require.NotNil(t, leader.putOff(command))
-				time.Sleep(courierRetry)
+				time.Sleep(outboxRelayRetry)
 				require.Nil(t, leader.putOff(command), "they are vetted by the courier's next try")
 				require.Equal(t, c.batches, batches.Load())
 				require.Equal(t, c.listed, listed.Load())
@@ -78,13 +78,13 @@ func TestUsedKeysThatWaitForTheArchiveHoldUpNoNewOne(t *testing.T) {
 			return &pb.Answer{Answer: &pb.Answer_UsedKeys{UsedKeys: &pb.IdempotencyKeys{Keys: []string{old}}}}, nil
 		}
 		r := &Replica{Config: &Config{Site: "yard", AskShard: ask, Clock: reachedClock{fault.NewFakeClock()}}, claims: make(claimBatches, 2), vetTurns: make(turns, 1), listTurns: make(turns, 1)}
-		leader := &tenure{courier: &courier{Replica: r}}
+		leader := &tenure{outboxRelay: &outboxRelay{Replica: r}}
 		leader.vetting.Store(emptyVetting())
 		go r.vetKeys(t.Context(), leader)
 		for _, key := range []string{"old", "new"} {
 			command := pb.Encode(&pb.Command{Command: &pb.Command_Claims{Claims: &pb.Claims{Keys: []string{key}}}})
 			leader.putOff(command)
-			time.Sleep(courierRetry)
+			time.Sleep(outboxRelayRetry)
 			require.Equal(t, key == "new", leader.putOff(command) == nil, key)
 		}
 	})

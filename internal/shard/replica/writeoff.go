@@ -104,7 +104,7 @@ func (w *lostWork) writeOff(list []*tesselv1.LostFiles) {
 	}
 }
 
-func (c *courier) waitingForLostFiles(ctx context.Context) []*tesselv1.LostFiles {
+func (c *outboxRelay) waitingForLostFiles(ctx context.Context) []*tesselv1.LostFiles {
 	list := c.lost.waiting()
 	for _, file := range c.state.LostKeyFiles(ctx) {
 		list = append(list, &tesselv1.LostFiles{What: &tesselv1.LostFiles_KeysFile{KeysFile: file.Name()}})
@@ -116,7 +116,7 @@ func (c *courier) waitingForLostFiles(ctx context.Context) []*tesselv1.LostFiles
 }
 
 // writeOff records what waits, and only then lets it go on.
-func (c *courier) writeOff(ctx context.Context, ruling *pb.LossRuling) ([]*tesselv1.LostFiles, error) {
+func (c *outboxRelay) writeOff(ctx context.Context, ruling *pb.LossRuling) ([]*tesselv1.LostFiles, error) {
 	list := c.waitingForLostFiles(ctx)
 	if len(list) == 0 {
 		return nil, nil
@@ -145,7 +145,7 @@ func (c *courier) writeOff(ctx context.Context, ruling *pb.LossRuling) ([]*tesse
 
 // reclaimUnsettled comes before a closing. A file that was written off may have had keys which are granted, and which no outside system has seen yet.
 // If it runs out of time, the next closing goes on from there.
-func (c *courier) reclaimUnsettled(ctx context.Context) error {
+func (c *outboxRelay) reclaimUnsettled(ctx context.Context) error {
 	loss, files := c.state.Loss(), 0
 	for _, lost := range loss.GetWrittenOff() {
 		if lost.GetKeysFile() != "" {
@@ -177,7 +177,7 @@ func (c *courier) reclaimUnsettled(ctx context.Context) error {
 }
 
 // pastLostEntries is for a read that has met a lost segment. It returns the next entry if that can be read, and otherwise the last position of the lost stretch.
-func (c *courier) pastLostEntries(ctx context.Context, subject string, after, through uint64) (next []*tesselv1.JournalEntry, lastLost uint64, err error) {
+func (c *outboxRelay) pastLostEntries(ctx context.Context, subject string, after, through uint64) (next []*tesselv1.JournalEntry, lastLost uint64, err error) {
 	readable := func(after uint64) bool {
 		if err == nil {
 			if next, err = c.entriesAfter(ctx, subject, after, 1); shard.MetLostHistory(err) {

@@ -54,12 +54,12 @@ func Claims(claims ...shard.LoneClaim) *pb.Command {
 	return &pb.Command{Command: &pb.Command_Claims{Claims: all}}
 }
 
-// Deliver hands parcels to their receiver.
-func Deliver(front *pb.Parcels) *pb.Command {
+// Deliver hands outbox items to their receiver.
+func Deliver(front *pb.OutboxItems) *pb.Command {
 	return &pb.Command{Command: &pb.Command_Deliver{Deliver: front}}
 }
 
-// Delivered takes parcels off their queue.
+// Delivered takes outbox items off their queue.
 func Delivered(d *pb.Delivered) *pb.Command {
 	return &pb.Command{Command: &pb.Command_Delivered{Delivered: d}}
 }

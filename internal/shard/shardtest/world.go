@@ -19,7 +19,7 @@ type Shard interface {
 	Do(batch *pb.Batch, repeat bool) *pb.Result
 	Query(*pb.Query) *pb.Answer
 	Pending(after string, limit int) ([]string, error)
-	Outgoing(after *pb.Parcels, limit int) ([]*pb.Parcels, error)
+	Outgoing(after *pb.OutboxItems, limit int) ([]*pb.OutboxItems, error)
 }
 
 // World sends a shard random commands, and checks it against a model after each.
@@ -75,7 +75,7 @@ func (w *World) Drain() {
 
 // advanceCancel makes a host's next move for the one claim that may wait: that of a subject which
 // is cancelling an open commitment under the same key. It says whether there is such a commitment.
-func (w *World) advanceCancel(front *pb.Parcels) bool {
+func (w *World) advanceCancel(front *pb.OutboxItems) bool {
 	subject, image := front.From, w.image(front.From)
 	i := slices.IndexFunc(image.Commitments, func(c *tesselv1.Commitment) bool {
 		wished := slices.ContainsFunc(image.Inbox.Items, func(item *tesselv1.InboxItem) bool { return item.GetCancel().GetCommitment() == c.Id })
@@ -101,7 +101,7 @@ func (w *World) advanceCancel(front *pb.Parcels) bool {
 
 func (w *World) image(subject string) *pb.Image { return w.shard.Query(Load(subject)).GetImage() }
 
-func (w *World) fronts() []*pb.Parcels {
+func (w *World) fronts() []*pb.OutboxItems {
 	fronts, err := w.shard.Outgoing(nil, 100)
 	require.NoError(w.t, err)
 	return fronts
@@ -137,7 +137,7 @@ func (w *World) carry() {
 		return
 	}
 	front := pick(w, fronts...)
-	if front.Parcels[0].GetClaim() != "" && w.oneIn(2) {
+	if front.OutboxItems[0].GetClaim() != "" && w.oneIn(2) {
 		w.claimInBatch(front)
 		return
 	}
@@ -153,8 +153,8 @@ func (w *World) carry() {
 }
 
 // claimInBatch asks for a key, and has the subject's holder record a grant without the inbox.
-func (w *World) claimInBatch(front *pb.Parcels) {
-	id := front.Parcels[0].GetClaim()
+func (w *World) claimInBatch(front *pb.OutboxItems) {
+	id := front.OutboxItems[0].GetClaim()
 	granted := w.do(Claims(shard.LoneClaim{From: front.From, Key: front.GetKey(), Commitment: id})).Granted[0]
 	image := w.image(front.From)
 	awaits := slices.ContainsFunc(image.Commitments, func(c *tesselv1.Commitment) bool { return c.Id == id && c.AwaitingKey })

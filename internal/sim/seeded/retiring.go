@@ -24,10 +24,10 @@ func (m *meddler) runErrands(day context.Context) error {
 	d, _ := m.day.diceOf(Retiring)
 	var errands errgroup.Group
 	for number := range errandsADay {
-		at, courier, own, delay := pick(d, m.cluster.Sites...), pick(d, m.cluster.Sites...), newDice(d.Uint64(), 0), d.upTo(m.plan.Duration*3/4)
+		at, outboxRelay, own, delay := pick(d, m.cluster.Sites...), pick(d, m.cluster.Sites...), newDice(d.Uint64(), 0), d.upTo(m.plan.Duration*3/4)
 		errands.Go(func() error {
 			time.Sleep(delay)
-			return errand.Run(ctx, at.Client, at.Name, courier.Name, number, own.Rand)
+			return errand.Run(ctx, at.Client, at.Name, outboxRelay.Name, number, own.Rand)
 		})
 	}
 	return errands.Wait()

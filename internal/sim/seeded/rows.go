@@ -19,9 +19,9 @@ import (
 
 // contents is one stopped replica.
 type contents struct {
-	server       string
-	scarred      bool
-	index, trail uint64
+	server            string
+	scarred           bool
+	index, runningSum uint64
 	// rows has the digest of each row that counts.
 	rows map[string]uint64
 }
@@ -88,8 +88,8 @@ func (e *ending) compareRows() error {
 				if own.index != other.index && (own.scarred || other.scarred) {
 					continue // Damage can stop a store's last flush.
 				}
-				if own.index != other.index || own.trail != other.trail {
-					return fmt.Errorf("in shard %d, %s stopped at %d with the trail %x, and %s at %d with %x", id, own.server, own.index, own.trail, other.server, other.index, other.trail)
+				if own.index != other.index || own.runningSum != other.runningSum {
+					return fmt.Errorf("in shard %d, %s stopped at %d with the running checksum %x, and %s at %d with %x", id, own.server, own.index, own.runningSum, other.server, other.index, other.runningSum)
 				}
 				if compared[id] = true; !maps.Equal(own.rows, other.rows) {
 					return fmt.Errorf("%s and %s have other rows in shard %d", own.server, other.server, id)
@@ -122,7 +122,7 @@ func (e *ending) contentsOf(m *machine) (map[uint32]contents, error) {
 			return nil, err
 		}
 		c := contents{server: m.cfg.Name, scarred: m.scarred.Load(), rows: map[string]uint64{}}
-		c.index, c.trail = replica.Trail()
+		c.index, c.runningSum = replica.RunningSum()
 		if err := replica.InspectLive(func(tables shard.Reader) error { return c.read(tables, e.subjects) }); err != nil {
 			return nil, err
 		}

@@ -54,10 +54,10 @@ func (c *Crew) startTractor(seat Seat) (t *tractor, err error) {
 		}
 	})
 	if c.Life == 0 {
-		c.chore(t.giveHistory)
+		c.task(t.giveHistory)
 	} else {
 		booted := t.host.Status()
-		c.chore(func(ctx context.Context) error { return t.learnVerdicts(ctx, booted) })
+		c.task(func(ctx context.Context) error { return t.learnVerdicts(ctx, booted) })
 	}
 	return t, nil
 }

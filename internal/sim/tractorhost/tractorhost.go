@@ -74,8 +74,8 @@ type Crew struct {
 	booted            record.Time
 
 	counts load.Counts
-	// chores counts the histories, recoveries and timelines that are under way.
-	chores, history atomic.Int64
+	// tasks counts the histories, recoveries and timelines that are under way.
+	tasks, history  atomic.Int64
 	begun, finished atomic.Bool
 }
 
@@ -106,11 +106,11 @@ func Start(cfg Config) (c *Crew, err error) {
 	return c, nil
 }
 
-func (c *Crew) chore(do func(context.Context) error) {
-	c.chores.Add(1)
+func (c *Crew) task(do func(context.Context) error) {
+	c.tasks.Add(1)
 	c.callers.Go(func(ctx context.Context) {
 		if err := do(ctx); err == nil {
-			c.chores.Add(-1)
+			c.tasks.Add(-1)
 		} else if ctx.Err() == nil {
 			c.failed.Report(err)
 		}
@@ -125,7 +125,7 @@ func (c *Crew) Begin(start record.Time) {
 	if c.begun.Load() {
 		return
 	}
-	c.chore(func(ctx context.Context) error { return c.generate(ctx, start) })
+	c.task(func(ctx context.Context) error { return c.generate(ctx, start) })
 	c.begun.Store(true)
 }
 
@@ -155,7 +155,7 @@ func (c *Crew) generate(ctx context.Context, start record.Time) error {
 // Standing says how the crew stands.
 func (c *Crew) Standing() Standing {
 	s := Standing{Begun: c.begun.Load(), Finished: c.finished.Load(), History: c.history.Load()}
-	chores := c.chores.Load()
+	tasks := c.tasks.Load()
 	s.Progress = c.counts.Progress()
 	for _, seat := range c.Seats {
 		if trouble := c.tractors[seat.Number].trouble(); trouble != "" {
@@ -163,7 +163,7 @@ func (c *Crew) Standing() Standing {
 			return s
 		}
 	}
-	if chores > 0 || s.Waiting > 0 {
+	if tasks > 0 || s.Waiting > 0 {
 		s.Busy = "the on-board software of " + c.Plan.TractorName(c.Seats[0].Number) + ", or of a tractor in its process, has not finished"
 	}
 	return s

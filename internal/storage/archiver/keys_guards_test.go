@@ -31,7 +31,7 @@ func TestAStandInFetchesEveryFileOfKeys(t *testing.T) {
 	})
 }
 
-// cutBehindTheLog ends a stopped server's generation of keys, after some commands that leave no trail.
+// cutBehindTheLog ends a stopped server's generation of keys, after some commands that leave no running checksum.
 func (s *keyedSite) cutBehindTheLog(server string, unseen ...*pb.Command) {
 	stored, err := store.Open(store.Config{FS: s.Disks[server], Dir: "/data/store", Site: s.Name})
 	require.NoError(s.T, err)

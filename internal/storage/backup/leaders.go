@@ -185,7 +185,7 @@ func (ls *leaders) askAll(ctx context.Context, stages ...pb.BackupOrder_Stage) (
 	return reports, nil
 }
 
-// cut finds a place in each shard's log such that all agree on every parcel. It is spoilt if a leader changes meanwhile.
+// cut finds a place in each shard's log such that all agree on every outbox item. It is spoilt if a leader changes meanwhile.
 func (ls *leaders) cut(ctx context.Context) (*pb.Cut, error) {
 	taken := timestamppb.New(ls.Clock.Now())
 	shards, err := ls.askAll(ctx, pb.BackupOrder_HOLD, pb.BackupOrder_PIN, pb.BackupOrder_RESUME)

@@ -65,7 +65,7 @@ func (r *Reader) replay(ctx context.Context, into *store.Store) (cut *pb.Cut, er
 		if !p.whole || p.state.Mark().Index != cut.Shards[id].GetIndex() {
 			return nil, fmt.Errorf("%w: shard %d does not end at the cut", ErrDamaged, id)
 		}
-		if _, trail := p.state.Trail(); cut.Shards[id].Trail != 0 && trail != cut.Shards[id].Trail {
+		if _, runningSum := p.state.RunningSum(); cut.Shards[id].RunningSum != 0 && runningSum != cut.Shards[id].RunningSum {
 			r.Summary.DivergedShards = append(r.Summary.DivergedShards, uint32(id))
 		}
 	}

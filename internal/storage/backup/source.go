@@ -147,11 +147,11 @@ func (src *source) describe(ctx context.Context, replicas []*replica.Replica) (*
 			}
 			state := r.State()
 			moment, floor := shard.LatestMoment(r.Timeline()), state.History().Floor() // First, so that the cut has them.
-			index, trail := state.Trail()
+			index, runningSum := state.RunningSum()
 			all := state.Segments()
 			report.Shards[i] = &pb.ShardReport{
 				Index: index, Entries: state.Count(), Segments: uint64(len(all)), Archived: state.Archived(),
-				LastSegment: lastOf(all, uint64(len(all))), Trail: trail, Moment: moment, Floor: floor,
+				LastSegment: lastOf(all, uint64(len(all))), RunningSum: runningSum, Moment: moment, Floor: floor,
 			}
 			return nil
 		})

@@ -166,7 +166,7 @@ func TestOpenWorkAndUsedKeysOutlastTheirEntries(t *testing.T) {
 	})
 }
 
-// The entries between a signpost and the beginning have gone, and those after it must all be listed.
+// The entries between a sparse index entry and the beginning have gone, and those after it must all be listed.
 func TestAListingGoesOnFromABeginningInTheMiddleOfItsOpenings(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
 		s.found().confirm(period)

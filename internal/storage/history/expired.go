@@ -68,7 +68,7 @@ func (k *Keeper) expired(info segment.Info) bool {
 }
 
 // overdue reports whether a shard's entries have waited as long for a seal as they may. Only its leader acts on that.
-func (k *Keeper) overdue(t *tape) bool {
+func (k *Keeper) overdue(t *entryLog) bool {
 	if k.SealWithin == 0 {
 		return false
 	}

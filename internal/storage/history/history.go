@@ -81,7 +81,7 @@ type Keeper struct {
 	repair    repair
 	handovers map[uint32]handover
 	floors    map[uint32]savedFloor
-	// disputed has the segments whose entries are not those on this server's tape.
+	// disputed has the segments whose entries are not those on this server's entry log.
 	disputed map[segment.Info]bool
 	// announced is the last report, which was made at announcedAt.
 	announced   *pb.HistoryReport

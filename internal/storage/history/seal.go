@@ -19,8 +19,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
-// A shard's leader makes a segment from its tape, and logs its hash. The other replicas then make the
-// same file from their own tapes, which costs the network nothing and compares every byte of history once.
+// A shard's leader makes a segment from its entry log, and logs its hash. The other replicas then make the
+// same file from their own entry logs, which costs the network nothing and compares every byte of history once.
 
 const (
 	// A busy shard soon writes a checkpoint by itself. After this long sealing asks for one, or at once if the shard is idle.
@@ -29,7 +29,7 @@ const (
 	sealTime   = 2 * time.Second
 	retryAfter = 5 * time.Second
 
-	// Sealing gives way to callers, down to a little more than the tapes have grown by over intakeMemory.
+	// Sealing gives way to callers, down to a little more than the entry logs have grown by over intakeMemory.
 	// So it falls behind in a burst, but not for good.
 	intakeMemory  = 30 * time.Second
 	leastSealRate = 4 << 20
@@ -39,14 +39,14 @@ const (
 	mostSealers = 4
 )
 
-// tape is what sealing remembers of one replica.
-type tape struct {
+// entryLog is what sealing remembers of one replica.
+type entryLog struct {
 	*replica.Replica
 	shard uint32
 	// seen is how the shard stood when it last had no work, and mark its last log entry at the last look.
 	seen standing
 	mark uint64
-	// end is how many bytes had reached the tape, and grown how many more than at the look before.
+	// end is how many bytes had reached the entry log, and grown how many more than at the look before.
 	end, grown int64
 	// waitingSince is when it began to need a checkpoint.
 	waitingSince time.Duration
@@ -65,7 +65,7 @@ type standing struct {
 }
 
 func (k *Keeper) seal(ctx context.Context) {
-	tapes := map[uint32]*tape{}
+	entryLogs := map[uint32]*entryLog{}
 	var intake float64
 	for last, behind := k.Clock.Uptime(), false; ctx.Err() == nil; {
 		k.sealing.bound(leastSealRate+overIntake*intake, mostRate)
@@ -78,13 +78,13 @@ func (k *Keeper) seal(ctx context.Context) {
 		for shard := range shards(k.Map()) {
 			r := k.Replicas.Get(shard)
 			if r == nil {
-				delete(tapes, shard)
+				delete(entryLogs, shard)
 				continue
 			}
-			if tapes[shard] == nil || tapes[shard].Replica != r {
-				tapes[shard] = &tape{Replica: r, shard: shard, end: -1}
+			if entryLogs[shard] == nil || entryLogs[shard].Replica != r {
+				entryLogs[shard] = &entryLog{Replica: r, shard: shard, end: -1}
 			}
-			if t := tapes[shard]; k.stirred(t) {
+			if t := entryLogs[shard]; k.stirred(t) {
 				sealers.Go(func() error {
 					if k.tend(ctx, t) {
 						sealed.Store(true)
@@ -99,23 +99,23 @@ func (k *Keeper) seal(ctx context.Context) {
 		}
 		now := k.Clock.Uptime()
 		intake *= math.Exp(-(now - last).Seconds() / intakeMemory.Seconds())
-		for _, t := range tapes {
+		for _, t := range entryLogs {
 			intake, t.grown = intake+float64(t.grown)/intakeMemory.Seconds(), 0
 		}
 		last = now
 	}
 }
 
-func (k *Keeper) standing(t *tape) standing {
+func (k *Keeper) standing(t *entryLog) standing {
 	return standing{t.State().Durable(), k.folder.Losses(), len(t.State().Segments()), k.folder.Count(t.shard), t.MaySeal()}
 }
 
-func (k *Keeper) stirred(t *tape) bool {
+func (k *Keeper) stirred(t *entryLog) bool {
 	return k.Clock.Uptime() >= t.notBefore && (k.standing(t) != t.seen || t.State().Unsaved() >= k.Store.SegmentBytes() || k.overdue(t))
 }
 
 // tend makes one segment if one is due, and reports whether it did.
-func (k *Keeper) tend(ctx context.Context, t *tape) bool {
+func (k *Keeper) tend(ctx context.Context, t *entryLog) bool {
 	before := k.standing(t)
 	t.seen = standing{}
 	made, err := k.step(ctx, t)
@@ -129,7 +129,7 @@ func (k *Keeper) tend(ctx context.Context, t *tape) bool {
 	return made && err == nil
 }
 
-func (k *Keeper) step(ctx context.Context, t *tape) (made bool, _ error) {
+func (k *Keeper) step(ctx context.Context, t *entryLog) (made bool, _ error) {
 	state := t.State()
 	backlog, err := state.Backlog()
 	if err != nil {
@@ -170,7 +170,7 @@ func (k *Keeper) step(ctx context.Context, t *tape) (made bool, _ error) {
 }
 
 // checkpoint writes one if sealing has waited long enough for it.
-func (k *Keeper) checkpoint(t *tape, needed bool) error {
+func (k *Keeper) checkpoint(t *entryLog, needed bool) error {
 	state, now := t.State(), k.Clock.Uptime()
 	idle := t.mark == state.Count()
 	if t.mark = state.Count(); !needed {
@@ -185,7 +185,7 @@ func (k *Keeper) checkpoint(t *tape, needed bool) error {
 	return nil
 }
 
-// unmade returns the first logged segment that this server has yet to make from its tape.
+// unmade returns the first logged segment that this server has yet to make from its entry log.
 func (k *Keeper) unmade(state *store.Shard) (next segment.Info, found bool) {
 	list, from := state.History(), max(state.Freed(), state.Kept(), state.History().Floor())
 	k.mu.Lock()
@@ -217,7 +217,7 @@ func (k *Keeper) build(ctx context.Context, state *store.Shard, after, through u
 }
 
 // sealNext reads the file back before it is logged, which also checks the entries' chains.
-func (k *Keeper) sealNext(ctx context.Context, t *tape, through uint64) error {
+func (k *Keeper) sealNext(ctx context.Context, t *entryLog, through uint64) error {
 	return k.build(ctx, t.State(), t.State().History().Through(0), through, func(file segment.File, sum segment.Sum) error {
 		if found, err := file.Sum(k.pacer(ctx)); err != nil || found != sum {
 			return errors.Join(fmt.Errorf("%v does not read back as it was written", file.Info), err)
@@ -226,7 +226,7 @@ func (k *Keeper) sealNext(ctx context.Context, t *tape, through uint64) error {
 	})
 }
 
-func (k *Keeper) propose(ctx context.Context, t *tape, file segment.File) error {
+func (k *Keeper) propose(ctx context.Context, t *entryLog, file segment.File) error {
 	if err := k.folder.Keep(file); err != nil {
 		return err
 	}
@@ -260,7 +260,7 @@ func (k *Keeper) remake(ctx context.Context, state *store.Shard, logged segment.
 
 // index makes one index, and reports whether it did. A leader may need other servers' segments for
 // a new one, and that must not keep it from sealing. Any replica can make a logged one from its own.
-func (k *Keeper) index(ctx context.Context, t *tape) (made bool, _ error) {
+func (k *Keeper) index(ctx context.Context, t *entryLog) (made bool, _ error) {
 	list := t.State().History()
 	for _, logged := range k.unmadeIndexes(t.shard) {
 		if below := list.Below(logged); !k.folder.Has(logged) && len(below) > 0 && !slices.ContainsFunc(below, k.lacks) {

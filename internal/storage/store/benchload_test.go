@@ -75,7 +75,7 @@ func newLoad(b *testing.B, perShard int) *load {
 		},
 		opens:   []*st.Change{st.Open("", &tesselv1.Promise{Action: "post", Data: make([]byte, 60)}), st.Release("")},
 		settles: []*st.Change{st.Settle("", tesselv1.CommitmentState_FULFILLED, tesselv1.Basis_REPORT)},
-		claim:   st.Deliver(&pb.Parcels{Destination: new(pb.Parcels_Key), Parcels: []*pb.Parcel{{Position: 1, Content: new(pb.Parcel_Claim)}}}),
+		claim:   st.Deliver(&pb.OutboxItems{Destination: new(pb.OutboxItems_Key), OutboxItems: []*pb.OutboxItem{{Position: 1, Content: new(pb.OutboxItem_Claim)}}}),
 	}
 	if *benchWork == "vehicles" {
 		l.vehicles = make([]vehicle, len(l.tips))
@@ -125,8 +125,8 @@ func (l *load) batch(shard int, work string, next func() int) *pb.Batch {
 			l.owed[shard] = append(l.owed[shard], benchOwed{subject, id})
 		case "keys":
 			claim := l.claim.GetDeliver()
-			claim.From, claim.Destination.(*pb.Parcels_Key).Key = benchSubject(shard, subject), strconv.FormatUint(l.random.Uint64(), 10)
-			claim.Parcels[0].Content.(*pb.Parcel_Claim).Claim = "9e3779b97f4a7c15-" + strconv.FormatUint(l.steps, 10)
+			claim.From, claim.Destination.(*pb.OutboxItems_Key).Key = benchSubject(shard, subject), strconv.FormatUint(l.random.Uint64(), 10)
+			claim.OutboxItems[0].Content.(*pb.OutboxItem_Claim).Claim = "9e3779b97f4a7c15-" + strconv.FormatUint(l.steps, 10)
 			l.next.Commands = append(l.next.Commands, l.encode(l.claim))
 		}
 		l.eventBytes += len(l.entry.Events[0].Data)

@@ -10,13 +10,13 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
-// ErrNotOnTape says that some of the entries for a segment were freed, or are not yet in a checkpoint.
+// ErrNotOnEntryLog says that some of the entries for a segment were freed, or are not yet in a checkpoint.
 // Or there are none, since another seal was applied after their end had been chosen.
-var ErrNotOnTape = errors.New("store: the entries are not on the tape")
+var ErrNotOnEntryLog = errors.New("store: the entries are not in the entry log")
 
 // Build makes the segment of the entries after one number, through another, and returns their sum too.
 // The file uses buffer's memory if it can. Now and then it calls pause, with the bytes since the last call, and its error ends it.
@@ -30,7 +30,7 @@ func (s *Shard) Build(after, through uint64, buffer []byte, pause func(bytes int
 			return err
 		}
 		if after >= through || len(spans) == 0 || spans[0].before > after || spans[len(spans)-1].last < through {
-			stopped = ErrNotOnTape
+			stopped = ErrNotOnEntryLog
 			return nil
 		}
 		// Go cannot interrupt the copying of a buffer that grows, so its collector would stop the whole server for that long.
@@ -59,8 +59,8 @@ func (s *Shard) Build(after, through uint64, buffer []byte, pause func(bytes int
 // spanReader reads one checkpoint's chunks, which are in order of subject.
 type spanReader struct {
 	span
-	next  func() (tape.Chunk, bool)
-	chunk tape.Entries
+	next  func() (entrylog.Chunk, bool)
+	chunk entrylog.Entries
 	// ranks has, in its low half, the place in the checkpoint's order of each entry that is left.
 	ranks []uint64
 }
@@ -83,8 +83,8 @@ func (d *disk) merge(spans []span, visit func([]byte, segment.Entry) bool) (err 
 		if failed != nil {
 			return failed
 		}
-		next, stop := iter.Pull(func(yield func(tape.Chunk) bool) {
-			if failed := d.tape.Walk(whole.from, whole.to, yield); failed != nil {
+		next, stop := iter.Pull(func(yield func(entrylog.Chunk) bool) {
+			if failed := d.entryLog.Walk(whole.from, whole.to, yield); failed != nil {
 				err = failed
 			}
 		})
@@ -107,11 +107,11 @@ func (d *disk) merge(spans []span, visit func([]byte, segment.Entry) bool) (err 
 	return err
 }
 
-// ranks sorts a checkpoint's order by where each entry is on the tape.
+// ranks sorts a checkpoint's order by where each entry is on the entry log.
 func (d *disk) ranks(whole span) ([]uint64, error) {
 	ranks := make([]uint64, 0, whole.last-whole.before)
 	for _, row := range whole.order {
-		spots, err := d.tape.ReadOrder(row.Place, whole.before+1+uint64(len(ranks)), row.entries)
+		spots, err := d.entryLog.ReadOrder(row.Place, whole.before+1+uint64(len(ranks)), row.entries)
 		if err != nil {
 			return nil, err
 		}

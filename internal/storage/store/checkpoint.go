@@ -51,7 +51,7 @@ func (s *Shard) flush() error {
 	last.active.Table.Release()
 	s.store.memory.free(size)
 	if saved.slips.edition != before.slips.edition {
-		return s.slipTape(before).Delete()
+		return s.slipEntryLog(before).Delete()
 	}
 	return nil
 }
@@ -76,7 +76,7 @@ func (s *Shard) freeze() (last *state, size int64, _ error) {
 	return last, size, nil
 }
 
-// save puts the active table's entries on the tape and its amendments on a slip, and then all else in the database, at once.
+// save puts the active table's entries on the entry log and its amendments on a slip, and then all else in the database, at once.
 func (s *Shard) save(last *state) (saved checkpoint, slips indexdelta.Stack, err error) {
 	if err := last.active.Table.Check(); err != nil {
 		return checkpoint{}, nil, err
@@ -87,21 +87,21 @@ func (s *Shard) save(last *state) (saved checkpoint, slips indexdelta.Stack, err
 	} else if !filed {
 		last.active.Table.KeepDiscarded() // A later discard covers these too.
 	}
-	w := &saver{shard: s.id, old: s.store.diskOf(last), tape: last.tape.Extend(saved.tape.end), draft: s.store.newDraft()}
+	w := &saver{shard: s.id, old: s.store.diskOf(last), entryLog: last.entryLog.Extend(saved.entryLog.end), draft: s.store.newDraft()}
 	runs := w.runs(last.runs, last.active.Table, last.active.Table.Discarded())
 	slips, saved.slips, err = s.keepAmendments(w, last, w.journals(last.active))
 	if err == nil {
-		w.order(last.beforeActive, saved.tape.end)
+		w.order(last.beforeActive, saved.entryLog.end)
 		err = w.rows(last.active.Table)
 	}
 	var small smallTables
 	if err == nil {
 		small, err = w.small(last.active)
 	}
-	if err = errors.Join(err, w.tape.Close(), w.old.close()); err != nil {
+	if err = errors.Join(err, w.entryLog.Close(), w.old.close()); err != nil {
 		return checkpoint{}, nil, errors.Join(err, w.draft.abandon())
 	}
-	saved.mark, saved.tape.end = last.mark, w.tape.End()
+	saved.mark, saved.entryLog.end = last.mark, w.entryLog.End()
 	w.draft.set(markArea.of(nil, s.id), saved.encode())
 	err = s.ingest(w.draft, w.replaced, runs)
 	s.change(func(next *state) { next.small = small })

@@ -10,9 +10,9 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 	"github.com/tessel-freight/tessel/internal/storage/store/indexdelta"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 	"github.com/tessel-freight/tessel/internal/storage/store/tier"
 )
 
@@ -20,13 +20,13 @@ import (
 // whichever is the newest when it is pinned or first read. Its slips may be those of the
 // one before, whose table the reader then has too.
 type disk struct {
-	store *Store
-	tape  *tape.Tape
-	slips indexdelta.Stack
-	runs  tier.Set
-	small smallTables
-	still *still
-	front front
+	store    *Store
+	entryLog *entrylog.EntryLog
+	slips    indexdelta.Stack
+	runs     tier.Set
+	small    smallTables
+	still    *still
+	front    front
 	// filtered says that lookups use the filters of the last level too.
 	filtered bool
 	// Sealed entries are read only if there is a ctx.
@@ -45,14 +45,14 @@ type disk struct {
 	// A query often comes back to the last head and the last chunk that it read.
 	subject string
 	head    *head
-	place   tape.Place
-	chunk   tape.Chunk
+	place   entrylog.Place
+	chunk   entrylog.Chunk
 }
 
 func (s *Store) diskOf(now *state) *disk {
 	return &disk{
-		store: s, tape: now.tape, slips: now.slips, runs: now.runs, small: now.small, still: now.still, front: now.front, history: now.history,
-		filtered: s.blocks.holdsFiltersOf(now.tape.Shard),
+		store: s, entryLog: now.entryLog, slips: now.slips, runs: now.runs, small: now.small, still: now.still, front: now.front, history: now.history,
+		filtered: s.blocks.holdsFiltersOf(now.entryLog.Shard),
 	}
 }
 
@@ -85,16 +85,16 @@ func (d *disk) close() error {
 	return d.points.Close()
 }
 
-// hold pins the database and keeps the tape, until release.
+// hold pins the database and keeps the entry log, until release.
 func (d *disk) hold() error {
 	err := d.pin()
 	if err == nil {
-		d.tape.Retain()
+		d.entryLog.Retain()
 	}
 	return err
 }
 
-func (d *disk) release() error { return errors.Join(d.close(), d.tape.Release()) }
+func (d *disk) release() error { return errors.Join(d.close(), d.entryLog.Release()) }
 
 // find returns a value that is good until the next lookup.
 func (d *disk) find(key []byte) (value []byte, found bool, err error) {
@@ -136,7 +136,9 @@ func (d *disk) scan(from, to []byte, visit func(key, value []byte) bool) (err er
 
 func (d *disk) Passed() int { return d.passed }
 
-func (d *disk) rowKey(dst, key []byte) []byte { return append(rowArea.of(dst, d.tape.Shard), key...) }
+func (d *disk) rowKey(dst, key []byte) []byte {
+	return append(rowArea.of(dst, d.entryLog.Shard), key...)
+}
 
 func (d *disk) Expect(key []byte) {
 	if name := shard.GroupOf(key); name != nil {
@@ -185,7 +187,7 @@ func (d *disk) readHead(subject string) (*head, error) {
 	if d.head != nil && d.subject == subject {
 		return d.head, nil
 	}
-	d.key = append(headArea.of(d.key[:0], d.tape.Shard), subject...)
+	d.key = append(headArea.of(d.key[:0], d.entryLog.Shard), subject...)
 	value, _, err := d.find(d.key)
 	if err != nil {
 		return nil, err

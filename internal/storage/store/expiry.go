@@ -35,7 +35,7 @@ func (s *Store) Hold(ctx context.Context, info segment.Info) (_ segment.File, re
 
 // SaveFloor writes a checkpoint unless the last has the floor, and returns that. Only then may the files below it go:
 // the log that set it need not be on this disk, and this replica may be the only one to outlast a power cut.
-// It also deletes the kept tails that have expired, and lets the tape do without those entries.
+// It also deletes the kept tails that have expired, and lets the entry log do without those entries.
 func (s *Shard) SaveFloor() (floor uint64, _ error) {
 	saved := func() error {
 		return s.onDisk(func(_ *state, d *disk) error {

@@ -7,13 +7,13 @@ import (
 	"io"
 	"slices"
 
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 )
 
 // The kinds of record in a copy.
 const (
 	frontRecord = 'f' // the front, before all others
-	chunkRecord = 'c' // a chunk, in the order of the tape
+	chunkRecord = 'c' // a chunk, in the order of the entry log
 	slipRecord  = 's' // a part of a slip, or nothing at a slip's end
 	rowRecord   = 'r' // a key without the shard's prefix, in order, and its value
 )
@@ -50,7 +50,7 @@ func (s *Shard) Export() (Mark, io.ReadCloser, error) {
 		defer s.store.leave()
 		defer unwatch()
 		frames := &frameWriter{to: w, payload: copyTitle(format, s.id, saved.mark)}
-		if err := errors.Join(d.copyTo(frames, saved.tape.end), d.release()); err != nil {
+		if err := errors.Join(d.copyTo(frames, saved.entryLog.end), d.release()); err != nil {
 			w.CloseWithError(s.fail(err))
 			return
 		}
@@ -60,10 +60,10 @@ func (s *Shard) Export() (Mark, io.ReadCloser, error) {
 }
 
 // copyTo returns only the disk's errors.
-func (d *disk) copyTo(frames *frameWriter, tapeEnd int64) error {
+func (d *disk) copyTo(frames *frameWriter, entryLogEnd int64) error {
 	frames.emit()
 	frames.record(frontRecord, d.front.encode())
-	if err := d.tape.Walk(d.front.Start, tapeEnd, func(c tape.Chunk) bool { return frames.record(chunkRecord, c) }); err != nil {
+	if err := d.entryLog.Walk(d.front.Start, entryLogEnd, func(c entrylog.Chunk) bool { return frames.record(chunkRecord, c) }); err != nil {
 		return err
 	}
 	for _, kept := range d.slips {
@@ -72,7 +72,7 @@ func (d *disk) copyTo(frames *frameWriter, tapeEnd int64) error {
 		}
 		frames.record(slipRecord, nil)
 	}
-	return d.scan((frontArea+1).of(nil, d.tape.Shard), markArea.of(nil, d.tape.Shard), func(key, value []byte) bool {
+	return d.scan((frontArea+1).of(nil, d.entryLog.Shard), markArea.of(nil, d.entryLog.Shard), func(key, value []byte) bool {
 		return frames.record(rowRecord, key[shardPrefixBytes:], value)
 	})
 }

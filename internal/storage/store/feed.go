@@ -12,9 +12,9 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
 // Count is how many entries the shard has saved. They are numbered from 1 in the
@@ -69,7 +69,7 @@ func (s *Shard) Feed(after uint64, give func(subject []byte, link shard.Link) bo
 
 // orderRow says where an order chunk is. Its key has the number of the last entry that the chunk lists.
 type orderRow struct {
-	tape.Place
+	entrylog.Place
 	entries int
 	// lead is set in a checkpoint's first row. It is how many bytes that checkpoint's entries take, just before the chunk.
 	lead int64
@@ -93,16 +93,16 @@ func decodeOrderRow(key, value []byte) (last uint64, _ orderRow, _ error) {
 		return 0, orderRow{}, errBadOrder
 	}
 	order := binary.BigEndian
-	place := tape.Place{At: int64(order.Uint64(value)), Size: int(order.Uint32(value[8:]))}
+	place := entrylog.Place{At: int64(order.Uint64(value)), Size: int(order.Uint32(value[8:]))}
 	return order.Uint64(key[areaPrefixBytes:]), orderRow{place, int(order.Uint32(value[12:])), int64(order.Uint64(value[16:]))}, nil
 }
 
-// order lists the checkpoint's entries, which are on the tape from an offset on, in the order of their saving.
+// order lists the checkpoint's entries, which are on the entry log from an offset on, in the order of their saving.
 func (w *saver) order(before uint64, from int64) {
-	lead := w.tape.End() - from
+	lead := w.entryLog.End() - from
 	for spots := w.spots; len(spots) > 0; lead = 0 {
-		n := min(len(spots), tape.OrderEntries)
-		row := orderRow{w.tape.AddOrder(before+1, spots[:n]), n, lead}
+		n := min(len(spots), entrylog.OrderEntries)
+		row := orderRow{w.entryLog.AddOrder(before+1, spots[:n]), n, lead}
 		spots, before = spots[n:], before+uint64(n)
 		w.draft.set(orderKey(w.shard, before), row.encode())
 	}
@@ -110,12 +110,12 @@ func (w *saver) order(before uint64, from int64) {
 	w.spots = nil
 }
 
-// lastOrder returns how many entries have reached the tape, and where it ends.
+// lastOrder returns how many entries have reached the entry log, and where it ends.
 func (d *disk) lastOrder() (count uint64, end int64, err error) {
 	if err := d.pin(); err != nil {
 		return 0, 0, err
 	}
-	id := d.tape.Shard
+	id := d.entryLog.Shard
 	iter, err := d.points.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: orderKey(id, d.front.freed+1), UpperBound: (orderArea + 1).of(nil, id)}})
 	if err != nil {
 		return 0, 0, err
@@ -130,9 +130,9 @@ func (d *disk) lastOrder() (count uint64, end int64, err error) {
 
 // feed visits the entries after one number through another, at which a checkpoint ends.
 func (d *disk) feed(after, through uint64, visit func([]byte, shard.Link) bool) (more bool, err error) {
-	chunks := openChunks{tape: d.tape}
-	failed := d.scan(orderKey(d.tape.Shard, after+1), orderKey(d.tape.Shard, through+1), func(key, value []byte) bool {
-		var spots []tape.Spot
+	chunks := openChunks{entryLog: d.entryLog}
+	failed := d.scan(orderKey(d.entryLog.Shard, after+1), orderKey(d.entryLog.Shard, through+1), func(key, value []byte) bool {
+		var spots []entrylog.Spot
 		if spots, err = d.spotsAfter(after, key, value); err == nil {
 			more, err = chunks.visit(spots, visit)
 		}
@@ -146,7 +146,7 @@ func (d *disk) feed(after, through uint64, visit func([]byte, shard.Link) bool) 
 }
 
 // spotsAfter reads the order chunk of a row, which must list the entry after a number.
-func (d *disk) spotsAfter(after uint64, key, value []byte) ([]tape.Spot, error) {
+func (d *disk) spotsAfter(after uint64, key, value []byte) ([]entrylog.Spot, error) {
 	last, row, err := decodeOrderRow(key, value)
 	if err != nil || last-after > uint64(row.entries) {
 		return nil, errBadOrder
@@ -154,9 +154,9 @@ func (d *disk) spotsAfter(after uint64, key, value []byte) ([]tape.Spot, error) 
 	before := last - uint64(row.entries)
 	if after == before {
 		// The checkpoint is about to be read all over, which a cold disk does far faster in one sweep.
-		d.tape.ExpectSpan(row.At-row.lead, row.At)
+		d.entryLog.ExpectSpan(row.At-row.lead, row.At)
 	}
-	spots, err := d.tape.ReadOrder(row.Place, before+1, row.entries)
+	spots, err := d.entryLog.ReadOrder(row.Place, before+1, row.entries)
 	if err != nil {
 		return nil, err
 	}
@@ -168,21 +168,21 @@ const openChunkBytes = 4 << 20
 
 // openChunks reads entries in the order of their saving, which goes to and fro among a checkpoint's chunks.
 type openChunks struct {
-	tape  *tape.Tape
-	held  map[int64]*tape.Entries
-	bytes int
+	entryLog *entrylog.EntryLog
+	held     map[int64]*entrylog.Entries
+	bytes    int
 	// spare is the memory of a chunk that was read to its end.
-	spare tape.Chunk
+	spare entrylog.Chunk
 }
 
-func (o *openChunks) visit(spots []tape.Spot, visit func([]byte, shard.Link) bool) (more bool, _ error) {
+func (o *openChunks) visit(spots []entrylog.Spot, visit func([]byte, shard.Link) bool) (more bool, _ error) {
 	for _, spot := range spots {
 		if o.held == nil || o.bytes > openChunkBytes {
-			o.held, o.bytes = make(map[int64]*tape.Entries), 0
+			o.held, o.bytes = make(map[int64]*entrylog.Entries), 0
 		}
 		entries := o.held[spot.At]
 		if entries == nil {
-			c, err := o.tape.Read(spot.Place, o.spare)
+			c, err := o.entryLog.Read(spot.Place, o.spare)
 			if err != nil {
 				return false, err
 			}

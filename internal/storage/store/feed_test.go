@@ -16,7 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 )
 
 // fed is an entry as a feed gives it.
@@ -51,7 +51,7 @@ func (m *feedModel) grow() {
 	var commands []*pb.Command
 	steps := m.random.IntN(30)
 	if m.random.IntN(25) == 0 {
-		steps = tape.OrderEntries + m.random.IntN(3) - 1
+		steps = entrylog.OrderEntries + m.random.IntN(3) - 1
 	}
 	for range steps {
 		w, size := m.writers[m.random.IntN(1+m.random.IntN(len(m.writers)))], m.random.IntN(200)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 	"github.com/tessel-freight/tessel/internal/storage/store/indexdelta"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
 // Rewriting the heads that a checkpoint touches costs about as much as reading all
@@ -41,7 +41,7 @@ func (s *Shard) keepAmendments(w *saver, last *state, records indexdelta.Records
 
 // readSlips returns the slips that a checkpoint left.
 func (s *Shard) readSlips(saved checkpoint) (stack indexdelta.Stack, _ error) {
-	t := s.slipTape(saved)
+	t := s.slipEntryLog(saved)
 	blobs, err := t.Blobs(saved.slips.end)
 	if err = errors.Join(err, t.Release()); err != nil {
 		return nil, err
@@ -57,14 +57,14 @@ func (s *Shard) readSlips(saved checkpoint) (stack indexdelta.Stack, _ error) {
 
 // writeSlip adds a slip to those of a checkpoint, durably, and returns where they then end.
 func (s *Shard) writeSlip(saved checkpoint, records indexdelta.Records) (end int64, _ error) {
-	t := s.slipTape(saved)
+	t := s.slipEntryLog(saved)
 	w := t.Extend(saved.slips.end)
 	w.AddBlob(records)
 	return w.End(), errors.Join(w.Close(), t.Release())
 }
 
-func (s *Shard) slipTape(saved checkpoint) *tape.Tape {
-	return s.store.slips.Open(tape.ID{Shard: s.id, Edition: saved.slips.edition}, tape.Front{})
+func (s *Shard) slipEntryLog(saved checkpoint) *entrylog.EntryLog {
+	return s.store.slips.Open(entrylog.ID{Shard: s.id, Edition: saved.slips.edition}, entrylog.Front{})
 }
 
 // rewriteFactor is how many times the size of their slips a shard's heads may take, and still be

@@ -46,7 +46,7 @@ func TestSlipsAreFiledOnceTheyHaveGatheredAndLeaveNoFile(t *testing.T) {
 
 // filingsAmong counts the filings in checkpoints that each amend 50 of some subjects.
 func filingsAmong(t *testing.T, subjects int) (filings int) {
-	r := openRig(t, vfs.NewMem(), bounds{recent: recentBytes, cache: cacheBytes, tapeFile: 1 << 20, slipFile: 1 << 20})
+	r := openRig(t, vfs.NewMem(), bounds{recent: recentBytes, cache: cacheBytes, entryLogFile: 1 << 20, slipFile: 1 << 20})
 	writers := make([]*writer, subjects)
 	for i := range writers {
 		writers[i] = newWriter(fmt.Sprint("site/job/", i))
@@ -120,7 +120,7 @@ func TestAReaderMayFindTheDatabaseAheadOfItsSlips(t *testing.T) {
 }
 
 func TestHeadsCanBeReadThroughoutAFiling(t *testing.T) {
-	r, busy := openRig(t, vfs.NewMem(), bounds{recent: recentBytes, tapeFile: 1 << 20, slipFile: 1 << 20}), make([]*writer, 30)
+	r, busy := openRig(t, vfs.NewMem(), bounds{recent: recentBytes, entryLogFile: 1 << 20, slipFile: 1 << 20}), make([]*writer, 30)
 	for i := range busy {
 		busy[i] = newWriter(fmt.Sprint(job, i))
 	}

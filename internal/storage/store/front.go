@@ -8,18 +8,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
-// front says how much of a shard's history has left its tape. Replicas differ in it.
+// front says how much of a shard's history has left its entry log. Replicas differ in it.
 type front struct {
-	tape.Front
-	// freed counts the entries before the tape's start.
+	entrylog.Front
+	// freed counts the entries before the entry log's start.
 	freed uint64
 	// kept is the last entry of the segments whose tails are in the database, and which no load needs.
 	kept uint64
-	// swept is where the tape started when the index last lost its rows from before that.
+	// swept is where the entry log started when the index last lost its rows from before that.
 	swept int64
 }
 
@@ -34,12 +34,12 @@ func (f front) encode() (value []byte) {
 
 func decodeFront(value []byte) (front, error) {
 	if len(value) != frontBytes {
-		return front{}, fmt.Errorf("%w: a tape's start is cut short", shard.ErrDamaged)
+		return front{}, fmt.Errorf("%w: an entry log's start is cut short", shard.ErrDamaged)
 	}
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(value[8*i:]) }
-	f := front{tape.Front{Start: int64(number(0)), Base: int64(number(1))}, number(2), number(3), int64(number(4))}
+	f := front{entrylog.Front{Start: int64(number(0)), Base: int64(number(1))}, number(2), number(3), int64(number(4))}
 	if f.Start < 0 || f.Base < 0 {
-		return front{}, fmt.Errorf("%w: a tape starts before its first byte", shard.ErrDamaged)
+		return front{}, fmt.Errorf("%w: an entry log starts before its first byte", shard.ErrDamaged)
 	}
 	return f, nil
 }
@@ -51,7 +51,7 @@ func readFront(iter *pebble.Iterator, id uint32) (front, error) {
 	return decodeFront(iter.Value())
 }
 
-// span is one checkpoint's part of a tape: its entries from one offset to another, and then their order.
+// span is one checkpoint's part of an entry log: its entries from one offset to another, and then their order.
 type span struct {
 	before, last uint64
 	from, to     int64
@@ -63,12 +63,12 @@ func (s *span) end() int64 {
 	return last.At + int64(last.Size)
 }
 
-// spans visits the tape's checkpoints that have entries after a number, until visit returns false.
+// spans visits the entry log's checkpoints that have entries after a number, until visit returns false.
 func (d *disk) spans(after uint64, visit func(span) bool) (err error) {
 	var open span
 	more := true
 	finish := func() { more = open.last <= after || visit(open) }
-	failed := d.scan(orderKey(d.tape.Shard, d.front.freed+1), (orderArea+1).of(nil, d.tape.Shard), func(key, value []byte) bool {
+	failed := d.scan(orderKey(d.entryLog.Shard, d.front.freed+1), (orderArea+1).of(nil, d.entryLog.Shard), func(key, value []byte) bool {
 		var last uint64
 		var row orderRow
 		if last, row, err = decodeOrderRow(key, value); row.lead > 0 {
@@ -84,7 +84,7 @@ func (d *disk) spans(after uint64, visit func(span) bool) (err error) {
 	return err
 }
 
-// Free deletes the front of the tape, as far as segments have taken its place. It keeps what this server
+// Free deletes the front of the entry log, as far as segments have taken its place. It keeps what this server
 // could still make a missing segment from, and what a crash would leave unsealed.
 func (s *Shard) Free() error { return s.inTurn(s.free) }
 
@@ -96,16 +96,16 @@ func (s *Shard) free() error {
 		return err
 	}
 	// Readers leave the front first, since the database is about to forget it.
-	shorter := s.store.tapes.Open(now.tape.ID, next.Front)
-	s.change(func(changed *state) { changed.tape, changed.front = shorter, next })
+	shorter := s.store.entryLogs.Open(now.entryLog.ID, next.Front)
+	s.change(func(changed *state) { changed.entryLog, changed.front = shorter, next })
 	s.saved.front = next
 	if err := s.ingest(draft, pebble.KeyRange{}, now.runs); err != nil {
-		return errors.Join(err, now.tape.Release())
+		return errors.Join(err, now.entryLog.Release())
 	}
-	return now.tape.YieldTo(shorter)
+	return now.entryLog.YieldTo(shorter)
 }
 
-// replaced is the last entry that the tape need not have.
+// replaced is the last entry that the entry log need not have.
 func (s *Shard) replaced(now *state) (through uint64) {
 	for through = now.front.freed; ; {
 		next := now.history.After(0, through, 1)
@@ -131,8 +131,8 @@ func (s *Shard) draftFreeing(now *state, d *disk) (next front, _ *draft, _ error
 	}); err != nil || next == now.front {
 		return next, nil, err
 	}
-	// A sweep reads the index of the whole tape, so a long one has few.
-	sweeps := next.Start-next.swept >= (s.saved.tape.end-next.Start)/4
+	// A sweep reads the index of the whole entry log, so a long one has few.
+	sweeps := next.Start-next.swept >= (s.saved.entryLog.end-next.Start)/4
 	if sweeps {
 		next.swept = next.Start
 	}
@@ -150,7 +150,7 @@ func (s *Shard) draftFreeing(now *state, d *disk) (next front, _ *draft, _ error
 
 func (d *disk) sweepStretches(start int64, draft *draft) (err error) {
 	var full stretch
-	failed := d.scan(stretchArea.of(nil, d.tape.Shard), (stretchArea+1).of(nil, d.tape.Shard), func(key, value []byte) bool {
+	failed := d.scan(stretchArea.of(nil, d.entryLog.Shard), (stretchArea+1).of(nil, d.entryLog.Shard), func(key, value []byte) bool {
 		err = full.decode(value)
 		if full.trim(start); err == nil && len(full.chunks) == 0 {
 			draft.delete(key)
@@ -160,11 +160,11 @@ func (d *disk) sweepStretches(start int64, draft *draft) (err error) {
 	return errors.Join(err, failed)
 }
 
-// Backlog is how a shard's tape stands against its segments.
+// Backlog is how a shard's entry log stands against its segments.
 type Backlog struct {
-	// Taped is the last entry on the tape. Later ones are only in memory.
+	// Taped is the last entry on the entry log. Later ones are only in memory.
 	Taped uint64
-	// Bytes is the size of the tape, and End the offset at which it ends.
+	// Bytes is the size of the entry log, and End the offset at which it ends.
 	Bytes, End int64
 	// Due is the last entry of the next segment, or 0 until there are enough for one.
 	Due uint64
@@ -172,7 +172,7 @@ type Backlog struct {
 	Freeable, FreeableLater bool
 }
 
-// Freed counts the entries that have left the tape.
+// Freed counts the entries that have left the entry log.
 func (s *Shard) Freed() uint64 { return s.state.Load().front.freed }
 
 // Unsaved is about how many bytes the shard has applied since its last checkpoint.

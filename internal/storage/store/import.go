@@ -8,9 +8,9 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 	"github.com/tessel-freight/tessel/internal/storage/store/indexdelta"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
 // Import replaces the shard with a copy that Export made at mark, durably.
@@ -22,20 +22,20 @@ func (s *Shard) Import(mark Mark, from io.Reader) error {
 	defer s.importing.Store(false)
 	in := &intake{Shard: s, next: s.store.newEdition(), draft: s.store.newDraft()}
 	in.draft.compressed = true
-	slips := s.slipTape(in.next)
+	slips := s.slipEntryLog(in.next)
 	in.slips = slips.Extend(0)
 	in.begin(front{})
 	refused := in.receive(mark, &frameReader{from: from})
-	failed := errors.Join(in.tape.Close(), in.slips.Close(), slips.Release())
+	failed := errors.Join(in.entryLog.Close(), in.slips.Close(), slips.Release())
 	if refused == nil && failed == nil {
-		refused = errors.Join(in.secureTape(mark), in.secureKeys())
+		refused = errors.Join(in.secureEntryLog(mark), in.secureKeys())
 	}
 	if refused == nil && failed == nil {
-		in.next.mark, in.next.tape.end, in.next.slips.end = mark, in.tape.End(), in.slips.End()
-		return in.install(in.next, in.nextTape)
+		in.next.mark, in.next.entryLog.end, in.next.slips.end = mark, in.entryLog.End(), in.slips.End()
+		return in.install(in.next, in.nextEntryLog)
 	}
 	// A bad copy is the sender's fault, and must not fail the store.
-	if failed = errors.Join(failed, in.abandon(in.next, in.nextTape)); failed != nil {
+	if failed = errors.Join(failed, in.abandon(in.next, in.nextEntryLog)); failed != nil {
 		return s.fail(failed)
 	}
 	return fmt.Errorf("store: import shard %d: %w", s.id, refused)
@@ -44,34 +44,34 @@ func (s *Shard) Import(mark Mark, from io.Reader) error {
 // Importing says that a copy is on its way in.
 func (s *Shard) Importing() bool { return s.importing.Load() }
 
-// intake writes a copy beside the shard, as new tapes and a draft.
+// intake writes a copy beside the shard, as new entry logs and a draft.
 type intake struct {
 	*Shard
-	next        checkpoint
-	nextTape    *tape.Tape
-	tape, slips *tape.Writer
+	next            checkpoint
+	nextEntryLog    *entrylog.EntryLog
+	entryLog, slips *entrylog.Writer
 	// slip is the part of one that has come so far, after slipCount whole ones.
 	slip      indexdelta.Records
 	slipCount int
 	// key is the last that draft was given.
 	draft *draft
 	key   []byte
-	// replacing has the copy's segments that may hold entries which this replica has only on its tape or in its log.
+	// replacing has the copy's segments that may hold entries which this replica has only on its entry log or in its log.
 	replacing []*pb.Segment
 	// keyFiles has its files of keys that were sealed since, unless this replica is empty.
 	keyFiles []segment.Info
 }
 
-// begin starts the tape where the sender's does, since the index has offsets on it.
+// begin starts the entry log where the sender's does, since the index has offsets on it.
 func (in *intake) begin(sender front) {
 	in.next.front = sender
 	in.next.front.Base = sender.Start
-	in.nextTape = in.store.tapes.Open(tape.ID{Shard: in.id, Edition: in.next.tape.edition}, in.next.front.Front)
-	in.tape = in.nextTape.Extend(sender.Start)
+	in.nextEntryLog = in.store.entryLogs.Open(entrylog.ID{Shard: in.id, Edition: in.next.entryLog.edition}, in.next.front.Front)
+	in.entryLog = in.nextEntryLog.Extend(sender.Start)
 }
 
-func (in *intake) abandon(saved checkpoint, t *tape.Tape) error {
-	return errors.Join(in.draft.abandon(), t.Delete(), in.slipTape(saved).Delete())
+func (in *intake) abandon(saved checkpoint, t *entrylog.EntryLog) error {
+	return errors.Join(in.draft.abandon(), t.Delete(), in.slipEntryLog(saved).Delete())
 }
 
 // receive holds no lock while it waits for the sender.
@@ -105,7 +105,7 @@ func (in *intake) frame(payload []byte) (err error) {
 	for len(payload) > 0 && err == nil {
 		payload, err = in.record(payload)
 	}
-	return errors.Join(err, in.tape.Err(), in.slips.Err(), in.draft.err)
+	return errors.Join(err, in.entryLog.Err(), in.slips.Err(), in.draft.err)
 }
 
 func (in *intake) record(payload []byte) (rest []byte, err error) {
@@ -116,8 +116,8 @@ func (in *intake) record(payload []byte) (rest []byte, err error) {
 			return rest, nil
 		}
 	case chunkRecord:
-		if rest, err = cutFields(payload[1:], f[:1]); err == nil && tape.Chunk(f[0]).Sound() {
-			in.tape.Copy(f[0])
+		if rest, err = cutFields(payload[1:], f[:1]); err == nil && entrylog.Chunk(f[0]).Sound() {
+			in.entryLog.Copy(f[0])
 			return rest, nil
 		}
 	case slipRecord:
@@ -137,7 +137,7 @@ func (in *intake) record(payload []byte) (rest []byte, err error) {
 
 func (in *intake) takeFront(value []byte) bool {
 	sender, err := decodeFront(value)
-	first := err == nil && in.tape.End() == 0
+	first := err == nil && in.entryLog.End() == 0
 	if first {
 		in.begin(sender)
 	}
@@ -177,8 +177,8 @@ func (in *intake) noteSegment(key, value []byte) {
 	}
 }
 
-// secureTape fetches those segments before the copy takes the tape's place, since a saved step may have only one other copy.
-func (in *intake) secureTape(mark Mark) error {
+// secureEntryLog fetches those segments before the copy takes the entry log's place, since a saved step may have only one other copy.
+func (in *intake) secureEntryLog(mark Mark) error {
 	for _, s := range in.replacing {
 		info := infoOf(in.id, s)
 		if in.store.Segments().Has(info) {
@@ -205,7 +205,7 @@ func (in *intake) remake(logged segment.Info, copied Mark, unfetched error) erro
 	}
 	file, _, err := in.Build(max(logged.After, in.Freed()), min(logged.Through, in.Count()), nil, func(int) error { return nil })
 	switch {
-	case errors.Is(err, ErrNotOnTape):
+	case errors.Is(err, ErrNotOnEntryLog):
 		return nil
 	case err != nil:
 		return err
@@ -222,7 +222,7 @@ func (in *intake) remake(logged segment.Info, copied Mark, unfetched error) erro
 }
 
 // install puts the copy in the shard's place, with one change of the database.
-func (in *intake) install(saved checkpoint, t *tape.Tape) error {
+func (in *intake) install(saved checkpoint, t *entrylog.EntryLog) error {
 	in.draft.set(markArea.of(nil, in.id), saved.encode())
 	in.draft.endTable()
 	in.draft.set(frontArea.of(nil, in.id), saved.front.encode())
@@ -236,7 +236,7 @@ func (in *intake) install(saved checkpoint, t *tape.Tape) error {
 				err = in.start(next, saved, t)
 			}
 			if err != nil {
-				// Before any reader can pin the new rows together with the old tape.
+				// Before any reader can pin the new rows together with the old entry log.
 				err = in.fail(err)
 				return
 			}
@@ -246,7 +246,7 @@ func (in *intake) install(saved checkpoint, t *tape.Tape) error {
 			return err
 		}
 		in.store.mergeDue.Ring()
-		return errors.Join(old.tape.Delete(), in.slipTape(before).Delete())
+		return errors.Join(old.entryLog.Delete(), in.slipEntryLog(before).Delete())
 	})
 	if errors.Is(err, ErrClosed) {
 		return errors.Join(err, in.abandon(saved, t))

@@ -41,7 +41,7 @@ func (s *Shard) RowsFound(q *pb.Query) (rows [][]byte) {
 	return rows
 }
 
-// InspectLive is Inspect, but sealed entries that have left the tape give look a shard.SealedError.
+// InspectLive is Inspect, but sealed entries that have left the entry log give look a shard.SealedError.
 func (s *Shard) InspectLive(look func(shard.Reader) error) error {
 	return s.readLive(func(tables shard.Reader, _ *disk) error { return look(tables) })
 }

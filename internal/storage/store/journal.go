@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
 // pageTime is how long a page goes on gathering sealed entries. A subject may have one in each of thousands of
 // segments, each a few round trips to an archive, and a whole page of those would outlast every caller.
 const pageTime = 500 * time.Millisecond
 
-// journal reads one subject's entries in order: from segments, from a kept tail, and from the tape.
+// journal reads one subject's entries in order: from segments, from a kept tail, and from the entry log.
 type journal struct {
 	*disk
 	subject string
@@ -57,7 +57,7 @@ func (j *journal) pass(link shard.Link) bool {
 
 // rows reads the subject's rows in an area where each is filed under its last position.
 func (j *journal) rows(in area, read func(value []byte) error) (err error) {
-	id := j.tape.Shard
+	id := j.entryLog.Shard
 	failed := j.scan(positionKey(nil, in, id, j.subject, j.at+1), positionKey(nil, in, id, j.subject, math.MaxUint64), func(_, value []byte) bool {
 		err = read(value)
 		return err == nil && !j.stopped
@@ -82,7 +82,7 @@ func (j *journal) stretch(s *stretch) (err error) {
 		}
 		if j.chunk == nil || j.place != c.Place {
 			j.place = c.Place
-			if j.chunk, err = j.tape.Read(c.Place, j.chunk); err != nil {
+			if j.chunk, err = j.entryLog.Read(c.Place, j.chunk); err != nil {
 				return err
 			}
 		}
@@ -96,12 +96,12 @@ func (j *journal) stretch(s *stretch) (err error) {
 func (d *disk) expect(chunks []chunk) {
 	if len(chunks) > 1 {
 		for _, c := range chunks {
-			d.tape.Expect(c.Place)
+			d.entryLog.Expect(c.Place)
 		}
 	}
 }
 
-// sealed reads up to a position, before which the tape has nothing. On a whole tape that is a gap, which the caller finds.
+// sealed reads up to a position, before which the entry log has nothing. On a whole entry log that is a gap, which the caller finds.
 func (j *journal) sealed(through uint64) error {
 	switch {
 	case j.stopped || j.at >= through || j.front.freed == 0:
@@ -117,7 +117,7 @@ func (j *journal) sealed(through uint64) error {
 }
 
 func (j *journal) keptTail(value []byte) error {
-	c := tape.Chunk(value)
+	c := entrylog.Chunk(value)
 	if !c.Sound() {
 		return errBadStretch
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // The log has the leader's reading of the sealed keys, so that a replica without their files can apply it. One that has them
-// reads them too, and goes by its own reading. Replicas then differ only if one has misread, and their trails show which.
+// reads them too, and goes by its own reading. Replicas then differ only if one has misread, and their running checksums show which.
 
 // withOwnReadings leaves the batches as they were. unread says that some digests could not be read.
 func (s *Shard) withOwnReadings(now *state, batches []*pb.Batch) (_ []*pb.Batch, unread bool) {

@@ -95,13 +95,13 @@ func TestTheTrailsShowALeaderThatMisreadItsSealedKeys(t *testing.T) {
 		}
 		leader.Do(again, false)
 		follower.replay(leader.log)
-		_, wrong := leader.Trail()
-		_, sound := follower.Trail()
+		_, wrong := leader.RunningSum()
+		_, sound := follower.RunningSum()
 		require.NotEqual(t, sound, wrong, "alone: %v", alone)
 	}
 }
 
-// A second replica with its files has another trail, as above. This one lacks them as it applies, and so has the same.
+// A second replica with its files has another running checksum, as above. This one lacks them as it applies, and so has the same.
 func TestALeaderThatMisreadsItsSealedKeysTwiceGrantsNoUsedOne(t *testing.T) {
 	leader, second := keyedPair(t, false)
 	second.replay(leader.log)
@@ -146,8 +146,8 @@ func TestASecondReplicaConfirmsAKeyThatIsNewOrKeptOrWasGivenUp(t *testing.T) {
 	require.False(t, mayHold(1, "second"))
 	first := claimOf(1, "first")
 	unclaim := first.Front()
-	unclaim.Parcels[0].Position++
-	unclaim.Parcels[0].Content = &pb.Parcel_Unclaim{Unclaim: first.Commitment}
+	unclaim.OutboxItems[0].Position++
+	unclaim.OutboxItems[0].Content = &pb.OutboxItem_Unclaim{Unclaim: first.Commitment}
 	s.supplied(st.Batch(0, 0, st.Deliver(unclaim)))
 	require.True(t, mayHold(1, "second"))
 	s.supplied(claimAlone(1, "second"))

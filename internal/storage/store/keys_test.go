@@ -149,7 +149,7 @@ func claimAlone(key int, id string) *pb.Batch {
 func unclaim(key int, id string) *pb.Batch {
 	claim := claimOf(key, id)
 	front := claim.Front()
-	front.Parcels[0].Content = &pb.Parcel_Unclaim{Unclaim: id}
+	front.OutboxItems[0].Content = &pb.OutboxItem_Unclaim{Unclaim: id}
 	return st.Batch(0, 0, st.Deliver(front))
 }
 

@@ -45,8 +45,8 @@ func (w twins) Query(q *pb.Query) *pb.Answer {
 	return answer
 }
 
-func (w twins) Outgoing(after *pb.Parcels, limit int) ([]*pb.Parcels, error) {
-	return same(w, func(r *rig) ([]*pb.Parcels, error) { return r.Outgoing(after, limit) })
+func (w twins) Outgoing(after *pb.OutboxItems, limit int) ([]*pb.OutboxItems, error) {
+	return same(w, func(r *rig) ([]*pb.OutboxItems, error) { return r.Outgoing(after, limit) })
 }
 
 func (w twins) Pending(after string, limit int) ([]string, error) {

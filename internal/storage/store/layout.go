@@ -13,11 +13,11 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
-// format versions the database and the tapes, the state machine's rows included.
+// format versions the database and the entry logs, the state machine's rows included.
 const format = 6
 
 // unsealedFormat is the last without segments. Such a store is relabelled when it is opened, and such a copy is taken as it is.
@@ -86,13 +86,13 @@ type Mark struct {
 
 // checkpoint describes a shard as it is on disk.
 type checkpoint struct {
-	mark        Mark
-	tape, slips extent
+	mark            Mark
+	entryLog, slips extent
 	// front has a row of its own.
 	front front
 }
 
-// extent is the part of a tape that a checkpoint counts on.
+// extent is the part of an entry log that a checkpoint counts on.
 type extent struct {
 	edition uint64
 	end     int64
@@ -101,13 +101,13 @@ type extent struct {
 // newEdition is the checkpoint of a shard that starts afresh.
 func (s *Store) newEdition() checkpoint {
 	empty := extent{edition: s.serial.Add(1)}
-	return checkpoint{tape: empty, slips: empty}
+	return checkpoint{entryLog: empty, slips: empty}
 }
 
 const checkpointHeaderBytes = 48
 
 func (c checkpoint) encode() (value []byte) {
-	for _, n := range []uint64{c.mark.Index, c.mark.Term, c.tape.edition, uint64(c.tape.end), c.slips.edition, uint64(c.slips.end)} {
+	for _, n := range []uint64{c.mark.Index, c.mark.Term, c.entryLog.edition, uint64(c.entryLog.end), c.slips.edition, uint64(c.slips.end)} {
 		value = binary.BigEndian.AppendUint64(value, n)
 	}
 	return append(value, c.mark.Members...)
@@ -153,10 +153,10 @@ func readCheckpoints(db *pebble.DB) (_ map[uint32]checkpoint, err error) {
 }
 
 const (
-	tapesDir    = "tapes"
-	slipsDir    = "slips"
-	segmentsDir = "segments"
-	sumsDir     = "sums"
+	entryLogsDir = "tapes"
+	slipsDir     = "slips"
+	segmentsDir  = "segments"
+	sumsDir      = "sums"
 	// draftsDir holds tables until Pebble takes them in.
 	draftsDir = "drafts"
 )
@@ -189,19 +189,19 @@ func (s *Store) recover() (err error) {
 	if err := s.sealed.Folder.KeepSumsIn(s.config.FS.PathJoin(s.config.Dir, sumsDir)); err != nil {
 		return err
 	}
-	tapeEnds, slipEnds := make(map[tape.ID]tape.Extent), make(map[tape.ID]tape.Extent)
+	entryLogEnds, slipEnds := make(map[entrylog.ID]entrylog.Extent), make(map[entrylog.ID]entrylog.Extent)
 	for id, c := range s.found {
-		tapeEnds[tape.ID{Shard: id, Edition: c.tape.edition}] = tape.Extent{Front: c.front.Front, End: c.tape.end}
-		slipEnds[tape.ID{Shard: id, Edition: c.slips.edition}] = tape.Extent{End: c.slips.end}
-		s.serial.Store(max(s.serial.Load(), c.tape.edition, c.slips.edition))
+		entryLogEnds[entrylog.ID{Shard: id, Edition: c.entryLog.edition}] = entrylog.Extent{Front: c.front.Front, End: c.entryLog.end}
+		slipEnds[entrylog.ID{Shard: id, Edition: c.slips.edition}] = entrylog.Extent{End: c.slips.end}
+		s.serial.Store(max(s.serial.Load(), c.entryLog.edition, c.slips.edition))
 	}
-	return errors.Join(s.tapes.Sweep(tapeEnds), s.slips.Sweep(slipEnds))
+	return errors.Join(s.entryLogs.Sweep(entryLogEnds), s.slips.Sweep(slipEnds))
 }
 
 func (s *Store) makeFolders() error {
 	fs := s.config.FS
 	drafts := fs.PathJoin(s.config.Dir, draftsDir)
-	if err := errors.Join(fs.MkdirAll(s.tapes.Dir, 0o755), fs.MkdirAll(s.slips.Dir, 0o755), fs.MkdirAll(drafts, 0o755), fs.MkdirAll(fs.PathJoin(s.config.Dir, sumsDir), 0o755)); err != nil {
+	if err := errors.Join(fs.MkdirAll(s.entryLogs.Dir, 0o755), fs.MkdirAll(s.slips.Dir, 0o755), fs.MkdirAll(drafts, 0o755), fs.MkdirAll(fs.PathJoin(s.config.Dir, sumsDir), 0o755)); err != nil {
 		return err
 	}
 	names, err := fs.List(drafts)
@@ -239,13 +239,13 @@ func (s *Store) checkIdentity() (stored uint32, _ error) {
 	return stored, nil
 }
 
-// label gives a new or an earlier database today's format, at once. An earlier one's tapes go on in small files.
+// label gives a new or an earlier database today's format, at once. An earlier one's entry logs go on in small files.
 func (s *Store) label() error {
 	d := s.newDraft()
 	d.set([]byte{identitySpace}, append(binary.BigEndian.AppendUint32(nil, format), s.config.Site...))
 	for _, id := range slices.Sorted(maps.Keys(s.found)) {
 		saved := s.found[id]
-		saved.front.Base = saved.tape.end
+		saved.front.Base = saved.entryLog.end
 		s.found[id] = saved
 		d.endTable()
 		d.set(frontArea.of(nil, id), saved.front.encode())

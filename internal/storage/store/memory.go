@@ -20,9 +20,9 @@ type bounds struct {
 	// filters is for those of all shards' sorted runs.
 	filters int64
 	// blocks is how far the block cache may grow.
-	blocks             int64
-	tapeFile, slipFile int64
-	smallTable         int
+	blocks                 int64
+	entryLogFile, slipFile int64
+	smallTable             int
 }
 
 // So many bytes of cached heads earn a shard so many for slips.

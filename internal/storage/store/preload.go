@@ -24,7 +24,7 @@ func (s *Shard) preload() {
 
 // eachHead visits the subjects in order. Each one's head is the last read, so a visitor gets it without a lookup.
 func (d *disk) eachHead(visit func(subject string) bool) (err error) {
-	span := headSpan(d.tape.Shard)
+	span := headSpan(d.entryLog.Shard)
 	filed, err := d.store.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
 	if err != nil {
 		return err

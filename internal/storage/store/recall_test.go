@@ -31,7 +31,7 @@ func TestAWarmSuccessorIsAnsweredFromMemory(t *testing.T) {
 }
 
 func TestDamageThatAPeekMeetsDoesNotFailTheStore(t *testing.T) {
-	r := open(t, damaged(t, tapesDir, ".tape", func(fs vfs.FS, path string) {
+	r := open(t, damaged(t, entryLogsDir, ".tape", func(fs vfs.FS, path string) {
 		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		_, err = file.WriteAt([]byte("damage"), 40_000)

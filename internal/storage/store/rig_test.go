@@ -37,8 +37,8 @@ type rig struct {
 
 // With roomy bounds a test's shard writes only when it is told to, and with tight ones all the time.
 var (
-	roomy = bounds{recent: recentBytes, cache: cacheBytes, slips: slipBytes, filters: leastFilterBytes, tapeFile: 1 << 20, slipFile: 1 << 20, smallTable: smallTableBytes}
-	tight = bounds{recent: 300 << 10, cache: 1000, slips: 400, filters: 1000, tapeFile: 10_000, slipFile: 10_000, smallTable: 150}
+	roomy = bounds{recent: recentBytes, cache: cacheBytes, slips: slipBytes, filters: leastFilterBytes, entryLogFile: 1 << 20, slipFile: 1 << 20, smallTable: smallTableBytes}
+	tight = bounds{recent: 300 << 10, cache: 1000, slips: 400, filters: 1000, entryLogFile: 10_000, slipFile: 10_000, smallTable: 150}
 )
 
 func open(t testing.TB, fs vfs.FS) *rig { return openRig(t, fs, roomy) }
@@ -150,14 +150,14 @@ func (r *rig) keys() (count int) {
 	return count
 }
 
-// files gives the size of each file of a tape or of slips, and of each draft.
+// files gives the size of each file of an entry log or of slips, and of each draft.
 func (r *rig) files() map[string]int64 {
 	// A merge has a draft of its own, and so may one that an import has made pointless.
 	require.Eventually(r, func() bool {
 		return r.store.ended.Err() != nil || r.state.Load().runs.NextMerge(r.store.filterRoom()) == nil && !r.merging.Load()
 	}, time.Minute, time.Millisecond)
 	fs, sizes := r.store.config.FS, make(map[string]int64)
-	for _, folder := range []string{tapesDir, slipsDir, draftsDir} {
+	for _, folder := range []string{entryLogsDir, slipsDir, draftsDir} {
 		names, err := fs.List(fs.PathJoin(dir, folder))
 		require.NoError(r, err)
 		for _, name := range names {

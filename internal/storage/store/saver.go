@@ -11,9 +11,9 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/platform/scratch"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 	"github.com/tessel-freight/tessel/internal/storage/store/indexdelta"
 	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 	"github.com/tessel-freight/tessel/internal/storage/store/tier"
 )
 
@@ -23,7 +23,7 @@ const usualAmendmentBytes = 96
 // These hold what one checkpoint after another needs.
 var (
 	spareRows    scratch.Pool[memtable.Row]
-	spareSpots   scratch.Pool[tape.Spot]
+	spareSpots   scratch.Pool[entrylog.Spot]
 	spareRecords scratch.Pool[byte]
 )
 
@@ -31,7 +31,7 @@ var (
 type saver struct {
 	shard      uint32
 	old        *disk
-	tape       *tape.Writer
+	entryLog   *entrylog.Writer
 	draft      *draft
 	key, value []byte
 	// replaced is valid if the draft has all of the shard's heads.
@@ -42,14 +42,14 @@ type saver struct {
 	amendment amendment
 	records   indexdelta.Records
 	// spots says where each entry went, in the order of their saving.
-	spots []tape.Spot
+	spots []entrylog.Spot
 	// lanes has the rows of the lasting tables that belong in no run.
 	lanes []memtable.Row
 	// growth has, for each table whose plain rows were changed, how many more were set than deleted.
 	growth map[byte]int
 }
 
-// journals puts a table's entries on the tape. It returns an amendment for each subject that has new entries, a new row or both.
+// journals puts a table's entries on the entry log. It returns an amendment for each subject that has new entries, a new row or both.
 func (w *saver) journals(view memtable.View) indexdelta.Records {
 	rows := slices.AppendSeq(spareRows.Get(view.Table.Keys(shard.SubjectTable)), view.Table.Rows(shard.SubjectTable))
 	defer func(all []memtable.Row) {
@@ -96,10 +96,10 @@ func (w *saver) extend(h *head, subject []byte, links []shard.Link, ranks []uint
 	h.hash = links[len(links)-1].Hash
 	h.restart(links[0].Position - 1)
 	for len(links) > 0 {
-		place, count := w.tape.Add(subject, links)
+		place, count := w.entryLog.Add(subject, links)
 		h.add(chunk{place, uint64(count)})
 		for i, rank := range ranks[:count] {
-			w.spots[rank] = tape.Spot{Place: place, Index: i}
+			w.spots[rank] = entrylog.Spot{Place: place, Index: i}
 		}
 		links, ranks = links[count:], ranks[count:]
 	}

@@ -32,7 +32,7 @@ func unpaced(int) error { return nil }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// makeSegment makes the file of a segment from the tape, or from the segments below.
+// makeSegment makes the file of a segment from the entry log, or from the segments below.
 func makeSegment(t testing.TB, s *Shard, of segment.Info, below []segment.Info) segment.Info {
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
@@ -70,7 +70,7 @@ func (r *rig) logged(batch *pb.Batch) {
 	r.replay(r.log)
 }
 
-// sealAll leaves nothing on the tape.
+// sealAll leaves nothing on the entry log.
 func (r *rig) sealAll() {
 	require.NoError(r, r.Flush())
 	sealThrough(r, r.Shard, r.Count(), r.logged)
@@ -103,7 +103,7 @@ func (l *leader) Do(batch *pb.Batch, repeat bool) *pb.Result {
 	return result
 }
 
-// One follower never frees its tape, and the other has no segment while it applies.
+// One follower never frees its entry log, and the other has no segment while it applies.
 func TestReplicasAgreeWhicheverEntriesTheyHave(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -237,13 +237,13 @@ func TestLiveStateGrowsOnlyByTheNamesOfSegments(t *testing.T) {
 	}
 	young := sizeAfter(1)
 	require.Less(t, sizeAfter(9), young+500)
-	tapes := 0
+	entryLogs := 0
 	for name := range r.files() {
-		if strings.HasPrefix(name, tapesDir) && strings.HasSuffix(name, ".tape") {
-			tapes++
+		if strings.HasPrefix(name, entryLogsDir) && strings.HasSuffix(name, ".tape") {
+			entryLogs++
 		}
 	}
-	require.LessOrEqual(t, tapes, 1, "%v", r.files())
+	require.LessOrEqual(t, entryLogs, 1, "%v", r.files())
 }
 
 func TestTheTapeIsKeptUntilItsSegmentIsHereAndItsSealIsDurable(t *testing.T) {
@@ -343,7 +343,7 @@ func TestASegmentThatASealHasOvertakenIsNoDamage(t *testing.T) {
 	for _, after := range []uint64{3, 2} {
 		_, _, err := r.Build(after, 2, nil, unpaced)
 		require.NoError(t, r.store.failure())
-		require.ErrorIs(t, err, ErrNotOnTape)
+		require.ErrorIs(t, err, ErrNotOnEntryLog)
 	}
 }
 

@@ -8,10 +8,10 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 	"github.com/tessel-freight/tessel/internal/storage/store/indexdelta"
 	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 	"github.com/tessel-freight/tessel/internal/storage/store/tier"
 )
 
@@ -39,7 +39,7 @@ type Shard struct {
 	recalling diskLock
 	wishes    wishes
 
-	// switching keeps the tables and the tape from being replaced while a reader pins them.
+	// switching keeps the tables and the entry log from being replaced while a reader pins them.
 	switching diskLock
 	state     atomic.Pointer[state]
 	// dropped is set under all three locks.
@@ -56,17 +56,17 @@ type Shard struct {
 
 // state is a shard at one moment.
 type state struct {
-	mark      Mark
-	clock     uint64
-	trail     uint64
-	rules     uint32
-	live      []*pb.Run
-	nextDue   int64
-	nextChore uint64
-	archived  uint64
-	expiry    *pb.ExpiryRow
-	memo      shard.Memo
-	anyDue    bool
+	mark       Mark
+	clock      uint64
+	runningSum uint64
+	rules      uint32
+	live       []*pb.Run
+	nextDue    int64
+	nextTask   uint64
+	archived   uint64
+	expiry     *pb.ExpiryRow
+	memo       shard.Memo
+	anyDue     bool
 	// headBytes is what the machine's cached heads take.
 	headBytes int
 	// written is a scope in which active lacks none of the machine's changes.
@@ -75,7 +75,7 @@ type state struct {
 	// active lies over frozen, which lies over the disk. Frozen is there while its
 	// checkpoint is written, and it makes no difference whether the disk has it yet.
 	active, frozen memtable.View
-	tape           *tape.Tape
+	entryLog       *entrylog.EntryLog
 	slips          indexdelta.Stack
 	front          front
 	history        segment.List
@@ -95,7 +95,7 @@ type state struct {
 
 func openShard(store *Store, id uint32, saved checkpoint) (*Shard, error) {
 	s := &Shard{store: store, id: id, turn: make(chan struct{}, 1), broken: make(chan *pb.Stretch, 1)}
-	t, first := store.tapes.Open(tape.ID{Shard: id, Edition: saved.tape.edition}, saved.front.Front), new(state)
+	t, first := store.entryLogs.Open(entrylog.ID{Shard: id, Edition: saved.entryLog.edition}, saved.front.Front), new(state)
 	if err := s.start(first, saved, t); err != nil {
 		return nil, errors.Join(err, t.Release())
 	}
@@ -104,12 +104,12 @@ func openShard(store *Store, id uint32, saved checkpoint) (*Shard, error) {
 }
 
 // start makes the shard what the disk holds.
-func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
+func (s *Shard) start(next *state, saved checkpoint, t *entrylog.EntryLog) error {
 	slips, err := s.readSlips(saved)
 	if err != nil {
 		return err
 	}
-	d := &disk{store: s.store, tape: t, slips: slips, front: saved.front}
+	d := &disk{store: s.store, entryLog: t, slips: slips, front: saved.front}
 	if d.runs, err = tier.Load(d, runArea.of(nil, s.id), rowArea.of(nil, s.id)); err != nil {
 		return errors.Join(err, d.close())
 	}
@@ -129,7 +129,7 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 	}
 	s.machine, s.saved, s.unsaved = machine, saved, false
 	s.durable.Store(saved.mark.Index)
-	next.active, next.tape, next.slips, next.beforeActive = memtable.New(&s.store.pool).View(), t, slips, count
+	next.active, next.entryLog, next.slips, next.beforeActive = memtable.New(&s.store.pool).View(), t, slips, count
 	next.runs, next.small, next.unfiled = d.runs, d.small, unfiled
 	next.front, next.history = saved.front, history
 	next.keys = next.keys.In(next.history)
@@ -146,10 +146,10 @@ func (s *Shard) summarize(next *state, mark Mark) {
 	next.rules, next.memo = s.machine.Rules(), s.machine.Memo()
 	next.clock, next.live = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()
-	next.nextChore, next.generations = s.machine.NextChore(), s.machine.KeyGenerations()
+	next.nextTask, next.generations = s.machine.NextTask(), s.machine.KeyGenerations()
 	next.expiry = s.machine.Expiry()
 	next.history = next.history.WithFloor(next.expiry.GetFloor().GetThrough())
-	next.archived, next.trail = s.machine.Archived(), s.machine.Trail()
+	next.archived, next.runningSum = s.machine.Archived(), s.machine.RunningSum()
 	next.headBytes, next.written = s.machine.HeadBytes(), s.machine.Written()
 }
 
@@ -250,10 +250,10 @@ func (s *Shard) publish(next *state) {
 // Mark says how much of its log the shard has applied. A read that starts later sees all of that.
 func (s *Shard) Mark() Mark { return s.state.Load().mark }
 
-// Trail is the sum of all that the shard had written at an index of its log, which is that of its mark.
-func (s *Shard) Trail() (index, sum uint64) {
+// RunningSum is the sum of all that the shard had written at an index of its log, which is that of its mark.
+func (s *Shard) RunningSum() (index, sum uint64) {
 	now := s.state.Load()
-	return now.mark.Index, now.trail
+	return now.mark.Index, now.runningSum
 }
 
 // Clock is the shard's clock, in milliseconds.
@@ -271,8 +271,8 @@ func (s *Shard) Archived() uint64 { return s.state.Load().archived }
 // Runs lists the runs that have not ended, by id. The list must not be changed.
 func (s *Shard) Runs() []*pb.Run { return s.state.Load().live }
 
-// NextChore returns a reading of the shard's clock before which no retry is due, and nothing is to be shed.
-func (s *Shard) NextChore() uint64 { return s.state.Load().nextChore }
+// NextTask returns a reading of the shard's clock before which no retry is due, and nothing is to be shed.
+func (s *Shard) NextTask() uint64 { return s.state.Load().nextTask }
 
 // NextDue returns the time of the first timer or deadline that has not fired.
 func (s *Shard) NextDue() (unixMS int64, ok bool) {

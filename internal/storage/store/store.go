@@ -1,6 +1,6 @@
 // Package store keeps the state of all of a server's shards. Apply writes only to
 // memory. Now and then a shard writes a checkpoint: its new entries go to the end of
-// its tape, their index onto a slip, and its rows into a Pebble database that all
+// its entry log, their index onto a slip, and its rows into a Pebble database that all
 // shards share. Slips are filed in that database once they have gathered. The Raft
 // log is the only log: after a crash a shard is as it was at its last checkpoint,
 // and is replayed from that Mark.
@@ -25,9 +25,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
 // ErrClosed is the error of a store that was closed, or of a shard that was dropped.
@@ -75,13 +75,13 @@ type Store struct {
 	config Config
 	bounds bounds
 
-	db           *pebble.DB
-	tableOptions sstable.WriterOptions
-	blocks       *blockCache
-	tapes, slips tape.Folder
-	sealed       segment.Reader
-	fed          fedHashes
-	// serial numbers drafts and the editions of tapes.
+	db               *pebble.DB
+	tableOptions     sstable.WriterOptions
+	blocks           *blockCache
+	entryLogs, slips entrylog.Folder
+	sealed           segment.Reader
+	fed              fedHashes
+	// serial numbers drafts and the editions of entry logs.
 	serial atomic.Uint64
 
 	pool   memtable.Pool
@@ -114,7 +114,7 @@ func Open(config Config) (*Store, error) {
 	cache := cmp.Or(config.CacheBytes, cacheBytes)
 	return openWithin(config, bounds{
 		recent: recentBytes, cache: cache, slips: min(slipBytes, cache*slipParts/(headParts+slipParts)), filters: max(leastFilterBytes, cache/2),
-		blocks: cache / 2, tapeFile: tape.FileBytes, slipFile: tape.LargeFileBytes, smallTable: smallTableBytes,
+		blocks: cache / 2, entryLogFile: entrylog.FileBytes, slipFile: entrylog.LargeFileBytes, smallTable: smallTableBytes,
 	})
 }
 
@@ -124,9 +124,9 @@ func openWithin(config Config, b bounds) (*Store, error) {
 	}
 	s := &Store{
 		config: config, bounds: b, shards: make(map[uint32]*Shard), opening: make(chan struct{}, 1),
-		tapes:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, tapesDir), FileBytes: b.tapeFile, Spares: new(tape.Spares)},
-		slips:  tape.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, slipsDir), FileBytes: b.slipFile},
-		memory: memory{bound: b.recent, crowded: syncx.NewBell()},
+		entryLogs: entrylog.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, entryLogsDir), FileBytes: b.entryLogFile, Spares: new(entrylog.Spares)},
+		slips:     entrylog.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, slipsDir), FileBytes: b.slipFile},
+		memory:    memory{bound: b.recent, crowded: syncx.NewBell()},
 
 		mergeDue: syncx.NewBell(),
 	}
@@ -252,7 +252,7 @@ func (s *Store) Drop(id uint32) error {
 			if err := errors.Join(s.db.Excise(context.Background(), shardSpan(id)), s.failure()); err != nil {
 				return err
 			}
-			return errors.Join(doomed.state.Load().tape.Delete(), doomed.slipTape(doomed.saved).Delete())
+			return errors.Join(doomed.state.Load().entryLog.Delete(), doomed.slipEntryLog(doomed.saved).Delete())
 		})
 	})
 }
@@ -277,7 +277,7 @@ func (s *Store) Close() error {
 		return fmt.Errorf("%w: %w", ErrStuck, context.Cause(s.ended))
 	}
 	for _, opened := range s.shards {
-		err = errors.Join(err, opened.state.Load().tape.Release())
+		err = errors.Join(err, opened.state.Load().entryLog.Release())
 	}
 	return errors.Join(err, s.db.Close())
 }

@@ -265,7 +265,7 @@ func TestDamageIsNeverServed(t *testing.T) {
 		}
 		require.NoError(t, errors.Join(err, file.Close()))
 	}
-	for folder, suffix := range map[string]string{".": ".sst", tapesDir: ".tape"} {
+	for folder, suffix := range map[string]string{".": ".sst", entryLogsDir: ".tape"} {
 		r := open(t, damaged(t, folder, suffix, scribble))
 		for i := 0; i < 2000 && len(r.fatals) == 0; i++ {
 			if answer := r.Query(st.Load(fmt.Sprint("site/job/", i))); answer.GetRefusal() == nil {
@@ -329,7 +329,7 @@ func TestAStoreWithoutItsWholeTapeIsRefused(t *testing.T) {
 			require.NoError(t, errors.Join(err, empty.Close()))
 		},
 	} {
-		for _, folder := range []string{tapesDir, slipsDir} {
+		for _, folder := range []string{entryLogsDir, slipsDir} {
 			_, err := Open(Config{FS: damaged(t, folder, ".tape", spoil), Dir: dir, Site: "site"})
 			require.ErrorIs(t, err, shard.ErrDamaged)
 		}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tessel-freight/tessel/internal/shard"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 )
 
 // stretchChunks is how many chunks one row of the index lists.
@@ -20,7 +20,7 @@ type stretch struct {
 }
 
 type chunk struct {
-	tape.Place
+	entrylog.Place
 	entries uint64
 }
 
@@ -38,7 +38,7 @@ func (s *stretch) split(count int) (front, rest stretch) {
 	return stretch{s.after, last, s.chunks[:count]}, stretch{last, s.last, s.chunks[count:]}
 }
 
-// trim drops the chunks before a tape's start.
+// trim drops the chunks before an entry log's start.
 func (s *stretch) trim(start int64) {
 	freed := 0
 	for freed < len(s.chunks) && s.chunks[freed].At < start {
@@ -70,7 +70,7 @@ func (s *stretch) decode(value []byte) error {
 	}
 	s.restart(next())
 	for end := int64(0); sound && len(value) > 0; {
-		place := tape.Place{At: end + int64(next()), Size: int(next())}
+		place := entrylog.Place{At: end + int64(next()), Size: int(next())}
 		s.add(chunk{place, next()})
 		end = place.At + int64(place.Size)
 	}

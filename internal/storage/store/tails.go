@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
-	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
 // A subject's tail is its entries after the newest snapshot that a server can use, which a failover reads. However old
@@ -44,7 +44,7 @@ func (s *Shard) DropSegment(ctx context.Context, doomed segment.Info) error {
 			return nil // SaveFloor comes first.
 		}
 		file, err := s.store.Fetch(segment.TellingLosses(ctx, false), next[0])
-		// One that this replica can still make from its tape is not lost.
+		// One that this replica can still make from its entry log is not lost.
 		if errors.Is(err, segment.ErrLost) && file.After < now.front.freed {
 			file.Data, err = nil, nil
 		}
@@ -66,7 +66,7 @@ func (s *Shard) keepTails(file segment.File) error {
 	var edition uint64
 	rows := s.store.newDraft()
 	if err := s.readLive(func(tables shard.Reader, d *disk) error {
-		if edition = d.tape.Edition; file.Data == nil {
+		if edition = d.entryLog.Edition; file.Data == nil {
 			return nil
 		}
 		return d.draftTails(tables, file, rows)
@@ -76,7 +76,7 @@ func (s *Shard) keepTails(file segment.File) error {
 	stale := true
 	err := s.inTurn(func() error {
 		next := s.saved.front
-		if stale = s.saved.tape.edition != edition || next.kept != file.After; stale {
+		if stale = s.saved.entryLog.edition != edition || next.kept != file.After; stale {
 			return nil
 		}
 		next.kept = file.Through
@@ -134,13 +134,13 @@ func (s *Shard) sweepTailsFrom(from []byte, rows int) (next []byte, err error) {
 
 // draftTails also deletes the older rows of the segment's subjects, as far as a snapshot has passed them.
 func (d *disk) draftTails(tables shard.Reader, file segment.File, rows *draft) (err error) {
-	id, after := d.tape.Shard, uint64(0)
+	id, after := d.entryLog.Shard, uint64(0)
 	var subject, value []byte
 	var links []shard.Link
 	put := func() {
 		for len(links) > 0 {
 			var count int
-			value, count = tape.AppendChunk(value[:0], subject, links)
+			value, count = entrylog.AppendChunk(value[:0], subject, links)
 			rows.set(positionKey(nil, tailArea, id, subject, links[count-1].Position), value)
 			links = links[count:]
 		}

@@ -1,4 +1,4 @@
-package tape
+package entrylog
 
 import (
 	"errors"
@@ -15,9 +15,9 @@ const pieceBytes = 256 << 10
 
 var sparePieces scratch.Pool[byte]
 
-// Writer extends a tape. After a failure it writes nothing, and Close says why.
+// Writer extends an entry log. After a failure it writes nothing, and Close says why.
 type Writer struct {
-	tape *Tape
+	entryLog *EntryLog
 	// pending goes at written.
 	pending []byte
 	written int64
@@ -25,10 +25,10 @@ type Writer struct {
 	err     error
 }
 
-// Extend starts writing at a tape's end, over whatever a crash left after it.
+// Extend starts writing at an entry log's end, over whatever a crash left after it.
 // The caller must close the writer.
-func (t *Tape) Extend(end int64) *Writer {
-	return &Writer{tape: t, written: end, pending: sparePieces.Get(pieceBytes + 2*chunkBytes)}
+func (t *EntryLog) Extend(end int64) *Writer {
+	return &Writer{entryLog: t, written: end, pending: sparePieces.Get(pieceBytes + 2*chunkBytes)}
 }
 
 // End is where the next chunk will go.
@@ -43,7 +43,7 @@ func (w *Writer) Add(subject []byte, links []shard.Link) (place Place, count int
 	return place, count
 }
 
-// Copy writes a chunk of another tape.
+// Copy writes a chunk of another entry log.
 func (w *Writer) Copy(c Chunk) {
 	w.pending = append(w.pending, c...)
 	w.writeIfFull()
@@ -60,7 +60,7 @@ func (w *Writer) writeIfFull() {
 
 func (w *Writer) writePending() {
 	for rest := w.pending; len(rest) > 0; {
-		number, offset, room := w.tape.locate(w.written)
+		number, offset, room := w.entryLog.locate(w.written)
 		n := min(int64(len(rest)), room)
 		if w.err == nil {
 			w.err = w.write(rest[:n], number, offset)
@@ -72,8 +72,8 @@ func (w *Writer) writePending() {
 
 // write starts a piece on its way, once the one before has reached the disk.
 func (w *Writer) write(piece []byte, number, offset int64) (err error) {
-	folder := w.tape.folder
-	if path := folder.path(w.tape.ID, number); w.file == nil {
+	folder := w.entryLog.folder
+	if path := folder.path(w.entryLog.ID, number); w.file == nil {
 		if offset == 0 {
 			if err := folder.reuse(path); err != nil {
 				return err

@@ -1,8 +1,8 @@
-// Package tape keeps one shard's recent entries in files that only grow, and are
-// deleted from the front. A tape is a run of checksummed chunks, each with consecutive entries of one subject,
+// Package entrylog keeps one shard's recent entries in files that only grow, and are
+// deleted from the front. An entry log is a run of checksummed chunks, each with consecutive entries of one subject,
 // or with the order in which the entries before it were saved. It has no
-// index: its user remembers where each chunk is, and where the tape ends.
-package tape
+// index: its user remembers where each chunk is, and where the entry log ends.
+package entrylog
 
 import (
 	"errors"
@@ -19,30 +19,30 @@ import (
 )
 
 const (
-	// FileBytes is where a tape goes on in its next file, even within a chunk. Its front is freed a file at a time.
+	// FileBytes is where an entry log goes on in its next file, even within a chunk. Its front is freed a file at a time.
 	FileBytes = 8 << 20
-	// LargeFileBytes is the same for slips, and for tapes that were written before there were segments.
+	// LargeFileBytes is the same for slips, and for entry logs that were written before there were segments.
 	LargeFileBytes = 1 << 30
 )
 
 const namePattern = "%d-%d-%d.tape"
 
-// ID names a tape. A shard gets a new edition whenever it starts afresh.
+// ID names an entry log. A shard gets a new edition whenever it starts afresh.
 type ID struct {
 	Shard   uint32
 	Edition uint64
 }
 
-// Folder holds the tapes of a store.
+// Folder holds the entry logs of a store.
 type Folder struct {
 	FS  vfs.FS
 	Dir string
-	// FileBytes is the size of each file of a tape but the last.
+	// FileBytes is the size of each file of an entry log but the last.
 	FileBytes int64
 	Spares    *Spares
 }
 
-// Front says where a tape begins.
+// Front says where an entry log begins.
 type Front struct {
 	// Start is its first offset that can be read.
 	Start int64
@@ -50,13 +50,13 @@ type Front struct {
 	Base int64
 }
 
-// Extent is the part of a tape that is in use.
+// Extent is the part of an entry log that is in use.
 type Extent struct {
 	Front
 	End int64
 }
 
-// locate returns the file that has an offset of a tape, the offset in it, and how many bytes it has room for from there.
+// locate returns the file that has an offset of an entry log, the offset in it, and how many bytes it has room for from there.
 func (f Folder) locate(front Front, at int64) (number, offset, room int64) {
 	if at < front.Base {
 		return at / LargeFileBytes, at % LargeFileBytes, min(LargeFileBytes-at%LargeFileBytes, front.Base-at)
@@ -69,7 +69,7 @@ func (f Folder) path(id ID, number int64) string {
 	return f.FS.PathJoin(f.Dir, fmt.Sprintf(namePattern, id.Shard, id.Edition, number))
 }
 
-// Sweep checks that these tapes are there, and deletes all other files.
+// Sweep checks that these entry logs are there, and deletes all other files.
 func (f Folder) Sweep(used map[ID]Extent) error {
 	names, err := f.FS.List(f.Dir)
 	if err != nil {
@@ -91,7 +91,7 @@ func (f Folder) Sweep(used map[ID]Extent) error {
 	return err
 }
 
-// check adds a tape's files to found.
+// check adds an entry log's files to found.
 func (f Folder) check(id ID, used Extent, found map[string]bool) error {
 	_, before, _ := f.locate(used.Front, used.Start)
 	for at := used.Start - before; at < used.End; {
@@ -111,34 +111,34 @@ func (f Folder) check(id ID, used Extent, found map[string]bool) error {
 
 func (f Folder) sync() error { return env.SyncDir(f.FS, f.Dir) }
 
-// Tape may be read by many while one Writer extends it.
-type Tape struct {
+// EntryLog may be read by many while one Writer extends it.
+type EntryLog struct {
 	ID
 	front  Front
 	folder Folder
 	// users counts the owner and the readers.
 	users  atomic.Int64
 	doomed atomic.Bool
-	// successor is the same tape from a later start.
-	successor atomic.Pointer[Tape]
+	// successor is the same entry log from a later start.
+	successor atomic.Pointer[EntryLog]
 
 	mu sync.Mutex
 	// files has those that were read so far.
 	files map[int64]vfs.File
 }
 
-// Open returns a tape, which its owner must release or delete. It makes no file yet.
-func (f Folder) Open(id ID, front Front) *Tape {
-	t := &Tape{ID: id, front: front, folder: f, files: make(map[int64]vfs.File)}
+// Open returns an entry log, which its owner must release or delete. It makes no file yet.
+func (f Folder) Open(id ID, front Front) *EntryLog {
+	t := &EntryLog{ID: id, front: front, folder: f, files: make(map[int64]vfs.File)}
 	t.users.Store(1)
 	return t
 }
 
-// Retain keeps the tape readable until a matching Release.
-func (t *Tape) Retain() { t.users.Add(1) }
+// Retain keeps the entry log readable until a matching Release.
+func (t *EntryLog) Retain() { t.users.Add(1) }
 
-// Release ends one use of the tape.
-func (t *Tape) Release() (err error) {
+// Release ends one use of the entry log.
+func (t *EntryLog) Release() (err error) {
 	if t.users.Add(-1) > 0 {
 		return nil
 	}
@@ -166,22 +166,22 @@ func (t *Tape) Release() (err error) {
 }
 
 // Delete is the owner's Release, and has the files removed once no one reads them.
-func (t *Tape) Delete() error {
+func (t *EntryLog) Delete() error {
 	t.doomed.Store(true)
 	return t.Release()
 }
 
-// YieldTo is the owner's Release, once it has opened the tape from a later start. The files
+// YieldTo is the owner's Release, once it has opened the entry log from a later start. The files
 // before that are removed when this one's readers are done.
-func (t *Tape) YieldTo(next *Tape) error {
+func (t *EntryLog) YieldTo(next *EntryLog) error {
 	next.Retain()
 	t.successor.Store(next)
 	return t.Release()
 }
 
-func (t *Tape) locate(at int64) (number, offset, room int64) { return t.folder.locate(t.front, at) }
+func (t *EntryLog) locate(at int64) (number, offset, room int64) { return t.folder.locate(t.front, at) }
 
-func (t *Tape) file(number int64) (vfs.File, error) {
+func (t *EntryLog) file(number int64) (vfs.File, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if file := t.files[number]; file != nil {
@@ -195,8 +195,8 @@ func (t *Tape) file(number int64) (vfs.File, error) {
 	return file, err
 }
 
-// Expect has the disk start on a place that is before the tape's end, and does not wait for it.
-func (t *Tape) Expect(place Place) {
+// Expect has the disk start on a place that is before the entry log's end, and does not wait for it.
+func (t *EntryLog) Expect(place Place) {
 	number, offset, _ := t.locate(place.At)
 	// It is only a hint. The read reports whatever is wrong.
 	if file, err := t.file(number); err == nil {
@@ -204,8 +204,8 @@ func (t *Tape) Expect(place Place) {
 	}
 }
 
-// ReadAt reads bytes that are before the tape's end, unchecked.
-func (t *Tape) ReadAt(p []byte, at int64) (n int, _ error) {
+// ReadAt reads bytes that are before the entry log's end, unchecked.
+func (t *EntryLog) ReadAt(p []byte, at int64) (n int, _ error) {
 	for n < len(p) {
 		number, offset, room := t.locate(at)
 		file, err := t.file(number)

@@ -9,10 +9,10 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
-// LeavesTrail reports whether a shard that follows these rules keeps a trail.
-func LeavesTrail(rules uint32) bool { return writesLeaveATrail.isIn(rules) }
+// LeavesRunningSum reports whether a shard that follows these rules keeps a running checksum.
+func LeavesRunningSum(rules uint32) bool { return writesLeaveARunningSum.isIn(rules) }
 
-// trail is a sum of all the writes that a machine has made. So one number shows whether
+// runningSum is a sum of all the writes that a machine has made. So one number shows whether
 // a replica has ever applied its log otherwise than the rest, wherever in the shard that was.
 //
 // The sum does not depend on their order. But which rows a batch writes is part of its
@@ -21,7 +21,7 @@ func LeavesTrail(rules uint32) bool { return writesLeaveATrail.isIn(rules) }
 //
 // Replicas differ in when they write a deferred row. So from format 5 those writes do not count, and whoever changes such a row notes that instead.
 // Verdicts do not count, since replicas may differ in whether they can tell that an old step is a repeat.
-type trail struct {
+type runningSum struct {
 	// counts is false during a batch of an earlier format, which earlier releases may have applied too.
 	counts bool
 	// notes says that the batch follows rowsAreWrittenBack.
@@ -29,14 +29,14 @@ type trail struct {
 	sum   uint64
 }
 
-func (t *trail) follow(format uint32) {
-	t.counts, t.notes = LeavesTrail(format), rowsAreWrittenBack.isIn(format)
+func (t *runningSum) follow(format uint32) {
+	t.counts, t.notes = LeavesRunningSum(format), rowsAreWrittenBack.isIn(format)
 }
 
 // noteRow counts a change that gives a deferred row this value.
 func (w *rowWriter) noteRow(key rowKey, value []byte) {
-	if w.trail.notes {
-		w.trail.sum += mix(xxhash.Sum64(key), xxhash.Sum64(value))
+	if w.runningSum.notes {
+		w.runningSum.sum += mix(xxhash.Sum64(key), xxhash.Sum64(value))
 	}
 }
 
@@ -46,7 +46,7 @@ func (w *rowWriter) note(in table, of, name string, numbers ...uint64) {
 }
 
 func (w *rowWriter) noteHashed(in table, of, name subject.Hash, numbers ...uint64) {
-	if !w.trail.notes {
+	if !w.runningSum.notes {
 		return
 	}
 	const odd = 0x9e3779b97f4a7c15
@@ -54,10 +54,10 @@ func (w *rowWriter) noteHashed(in table, of, name subject.Hash, numbers ...uint6
 	for _, n := range numbers {
 		change = mix(change^n, odd)
 	}
-	w.trail.sum += mix(uint64(of)+uint64(in), change)
+	w.runningSum.sum += mix(uint64(of)+uint64(in), change)
 }
 
-func (t *trail) add(key []byte, hashes rowHashes) {
+func (t *runningSum) add(key []byte, hashes rowHashes) {
 	if t.counts && (!t.notes || !deferred(key)) {
 		t.sum += mix(hashes.key, hashes.value)
 	}
@@ -70,17 +70,17 @@ func mix(a, b uint64) uint64 {
 
 // appendLink counts only the entry's hash, which covers its subject and its bytes.
 func (w *rowWriter) appendLink(subject string, link Link) {
-	if w.trail.counts {
-		w.trail.sum += binary.BigEndian.Uint64(link.Hash[:])
+	if w.runningSum.counts {
+		w.runningSum.sum += binary.BigEndian.Uint64(link.Hash[:])
 	}
 	w.target.Append(subject, link)
 }
 
-// Trail is the sum of all that batches of format 4 and later have changed.
-func (m *Machine) Trail() uint64 { return m.trail.sum }
+// RunningSum is the sum of all that batches of format 4 and later have changed.
+func (m *Machine) RunningSum() uint64 { return m.runningSum.sum }
 
-func (m *Machine) loadTrail() {
-	if row, found := m.get(trailTable.key()); found {
-		m.trail.sum = decodeNumber(row)
+func (m *Machine) loadRunningSum() {
+	if row, found := m.get(runningSumTable.key()); found {
+		m.runningSum.sum = decodeNumber(row)
 	}
 }

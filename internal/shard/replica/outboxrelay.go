@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// courierRetry is how long a queue rests after its destination took nothing.
-	courierRetry = 500 * time.Millisecond
-	// maxTripBytes bounds the parcels that one shard has on their way to one site, so that a site which is slow or gone holds up no other.
+	// outboxRelayRetry is how long a queue rests after its destination took nothing.
+	outboxRelayRetry = 500 * time.Millisecond
+	// maxTripBytes bounds the outbox items that one shard has on their way to one site, so that a site which is slow or gone holds up no other.
 	maxTripBytes = 16 << 20
 	// A shard asks this many holders of keys at once, each for this long.
 	maxAsking  = 256
@@ -26,12 +26,12 @@ const (
 )
 
 // refusedBackoff spaces the trips to a full inbox or a contested key, each of which goes through the receiver's log.
-var refusedBackoff = syncx.Backoff{First: courierRetry, Last: 4 * time.Second}
+var refusedBackoff = syncx.Backoff{First: outboxRelayRetry, Last: 4 * time.Second}
 
-// courier carries the parcels in a shard's outboxes to the shards that they are
+// outboxRelay carries the outbox items in a shard's outboxes to the shards that they are
 // for. A queue has one trip at a time, always from its front, which keeps it in order.
 // It reads a queue only to send it, so queues that are stuck cost the others nothing.
-type courier struct {
+type outboxRelay struct {
 	*Replica
 	tenure *tenure
 	asking chan struct{}
@@ -58,7 +58,7 @@ type route struct {
 	tripBytes int
 }
 
-// outgoing is a queue that may hold parcels.
+// outgoing is a queue that may hold outbox items.
 type outgoing struct {
 	shard.Queue
 	// claim is set during the first trip of a queue that began with it. That trip needs no reading.
@@ -74,20 +74,20 @@ type outgoing struct {
 	logged   bool
 }
 
-func newCourier(r *Replica, t *tenure) *courier {
+func newOutboxRelay(r *Replica, t *tenure) *outboxRelay {
 	searchDue := map[string]syncx.Bell{}
 	for _, site := range r.otherSites {
 		searchDue[site] = syncx.NewBell()
 	}
-	return &courier{
+	return &outboxRelay{
 		Replica: r, tenure: t, gapsOpened: syncx.NewBell(), searchDue: searchDue,
 		asking: make(chan struct{}, maxAsking), queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}, eras: map[string]uint64{},
 		resends: map[resending]*outgoing{}, forcings: map[string][]uint64{},
 	}
 }
 
-func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
-	c := t.courier
+func (r *Replica) carryOutboxItems(ctx context.Context, t *tenure) {
+	c := t.outboxRelay
 	queues, err := r.state.Queues()
 	if err == nil {
 		c.eras, err = r.state.OtherSites()
@@ -105,7 +105,7 @@ func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
 	for site := range c.searchDue {
 		gaps.Go(func() { c.searchWhenDue(ctx, site) })
 	}
-	retry := time.NewTicker(courierRetry)
+	retry := time.NewTicker(outboxRelayRetry)
 	defer retry.Stop()
 	for {
 		select {
@@ -124,7 +124,7 @@ func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
 }
 
 // add is told of shard.Applied.Outgoing.
-func (c *courier) add(queues []shard.Queue) {
+func (c *outboxRelay) add(queues []shard.Queue) {
 	now := c.Clock.Uptime()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -136,7 +136,7 @@ func (c *courier) add(queues []shard.Queue) {
 }
 
 // track returns a queue that has grown, unless it is ready, on a trip or resting already.
-func (c *courier) track(id shard.Queue, now time.Duration) *outgoing {
+func (c *outboxRelay) track(id shard.Queue, now time.Duration) *outgoing {
 	if known := c.queues[id]; known != nil {
 		known.refilled, known.changed = true, true
 		return nil
@@ -146,7 +146,7 @@ func (c *courier) track(id shard.Queue, now time.Duration) *outgoing {
 	return q
 }
 
-func (c *courier) routeOf(q *outgoing) *route {
+func (c *outboxRelay) routeOf(q *outgoing) *route {
 	site := shard.SiteOf(q.To)
 	if c.routes[site] == nil {
 		c.routes[site] = new(route)
@@ -154,13 +154,13 @@ func (c *courier) routeOf(q *outgoing) *route {
 	return c.routes[site]
 }
 
-func (c *courier) makeReady(q *outgoing) {
+func (c *outboxRelay) makeReady(q *outgoing) {
 	c.routeOf(q).ready.Push(q)
 	c.tenure.outgoing.Ring()
 }
 
 // takeReady takes a queue from each route that has room, so that a backlog for one site delays no other.
-func (c *courier) takeReady() (queues []*outgoing) {
+func (c *outboxRelay) takeReady() (queues []*outgoing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.held() {
@@ -180,7 +180,7 @@ func (c *courier) takeReady() (queues []*outgoing) {
 	return queues
 }
 
-func (c *courier) endRests() {
+func (c *outboxRelay) endRests() {
 	now := c.Clock.Uptime()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -203,7 +203,7 @@ type trip struct {
 	refused bool
 }
 
-func (c *courier) carry(q *outgoing) {
+func (c *outboxRelay) carry(q *outgoing) {
 	if why := c.Reachable(q.Queue); why != nil && c.wasEmptied(q) {
 		c.end(q, trip{empty: true})
 		return
@@ -211,23 +211,23 @@ func (c *courier) carry(q *outgoing) {
 		c.end(q, trip{why: why})
 		return
 	}
-	parcels, err := c.front(q)
+	outboxItems, err := c.front(q)
 	switch {
 	case err != nil:
 		c.end(q, trip{why: refusal.From(err)})
-	case parcels == nil || c.held():
-		c.end(q, trip{empty: parcels == nil})
+	case outboxItems == nil || c.held():
+		c.end(q, trip{empty: outboxItems == nil})
 	case q.To != "" && shard.SiteOf(q.To) != shard.SiteOf(q.From):
-		c.sendAbroad(q, parcels)
-	case parcels.Gap:
+		c.sendAbroad(q, outboxItems)
+	case outboxItems.Gap:
 		c.end(q, trip{why: errGap})
 	default:
-		c.send(q, parcels)
+		c.send(q, outboxItems)
 	}
 }
 
 // wasEmptied reads a queue of messages only if it has changed.
-func (c *courier) wasEmptied(q *outgoing) bool {
+func (c *outboxRelay) wasEmptied(q *outgoing) bool {
 	c.mu.Lock()
 	changed := q.changed && q.To != ""
 	q.changed = false
@@ -235,38 +235,38 @@ func (c *courier) wasEmptied(q *outgoing) bool {
 	if !changed {
 		return false
 	}
-	parcels, err := c.front(q)
-	return err == nil && parcels == nil
+	outboxItems, err := c.front(q)
+	return err == nil && outboxItems == nil
 }
 
-func (c *courier) front(q *outgoing) (*pb.Parcels, error) {
+func (c *outboxRelay) front(q *outgoing) (*pb.OutboxItems, error) {
 	if q.claim != nil {
 		return q.claim.Front(), nil
 	}
 	return c.state.Front(q.Queue)
 }
 
-func (c *courier) send(q *outgoing, parcels *pb.Parcels) {
-	bytes := parcels.SizeVT()
+func (c *outboxRelay) send(q *outgoing, outboxItems *pb.OutboxItems) {
+	bytes := outboxItems.SizeVT()
 	c.mu.Lock()
 	c.routeOf(q).tripBytes += bytes
 	c.mu.Unlock()
-	c.deliver(q, parcels, bytes)
+	c.deliver(q, outboxItems, bytes)
 }
 
-func (c *courier) deliver(q *outgoing, parcels *pb.Parcels, bytes int) {
-	c.deliverNamed(parcels, func(delivery *pb.Result) {
+func (c *outboxRelay) deliver(q *outgoing, outboxItems *pb.OutboxItems, bytes int) {
+	c.deliverNamed(outboxItems, func(delivery *pb.Result) {
 		switch {
 		case delivery == nil:
 			c.end(q, trip{bytes: bytes, why: errNoAnswer})
 		case delivery.Contested != nil:
-			c.askHolder(q, parcels, bytes, delivery.Contested)
+			c.askHolder(q, outboxItems, bytes, delivery.Contested)
 		case delivery.Delivered == nil:
 			c.end(q, trip{bytes: bytes, why: refusal.New(refusal.InboxFull, "%s", delivery.Refusal.GetReason()), refused: true})
 		case c.held():
 			c.end(q, trip{bytes: bytes}) // They are delivered again, as repeats, when the hold ends.
-		case grantsAlone(parcels, delivery.Delivered):
-			c.passGrant(q, bytes, parcels.Parcels[0].GetClaim(), delivery.Delivered.Verdicts[0].Unstarted, delivery.Delivered)
+		case grantsAlone(outboxItems, delivery.Delivered):
+			c.passGrant(q, bytes, outboxItems.OutboxItems[0].GetClaim(), delivery.Delivered.Verdicts[0].Unstarted, delivery.Delivered)
 		default:
 			c.record(q, bytes, delivery.Delivered)
 		}
@@ -274,7 +274,7 @@ func (c *courier) deliver(q *outgoing, parcels *pb.Parcels, bytes int) {
 }
 
 // askHolder goes on with a trip whose first claim met a holder, and brings that one's word.
-func (c *courier) askHolder(q *outgoing, parcels *pb.Parcels, bytes int, holder *pb.KeyHolder) {
+func (c *outboxRelay) askHolder(q *outgoing, outboxItems *pb.OutboxItems, bytes int, holder *pb.KeyHolder) {
 	started := c.tasks.Go(func(ctx context.Context) {
 		word, err := c.holderWord(ctx, holder)
 		switch {
@@ -283,7 +283,7 @@ func (c *courier) askHolder(q *outgoing, parcels *pb.Parcels, bytes int, holder 
 		case c.held(): // The word may be newer than a backup's copy of the holder's shard.
 			c.end(q, trip{bytes: bytes})
 		default:
-			again := parcels.CloneVT()
+			again := outboxItems.CloneVT()
 			again.Holder = word
 			c.deliver(q, again, bytes)
 		}
@@ -293,7 +293,7 @@ func (c *courier) askHolder(q *outgoing, parcels *pb.Parcels, bytes int, holder 
 	}
 }
 
-func (c *courier) holderWord(ctx context.Context, holder *pb.KeyHolder) (*pb.HolderWord, error) {
+func (c *outboxRelay) holderWord(ctx context.Context, holder *pb.KeyHolder) (*pb.HolderWord, error) {
 	ctx, cancel := context.WithTimeout(ctx, holderTime)
 	defer cancel()
 	select {
@@ -306,13 +306,13 @@ func (c *courier) holderWord(ctx context.Context, holder *pb.KeyHolder) (*pb.Hol
 	return answer.GetHolder(), err
 }
 
-func grantsAlone(front *pb.Parcels, d *pb.Delivered) bool {
-	return len(front.Parcels) == 1 && len(d.Verdicts) == 1 && d.Verdicts[0].Granted
+func grantsAlone(front *pb.OutboxItems, d *pb.Delivered) bool {
+	return len(front.OutboxItems) == 1 && len(d.Verdicts) == 1 && d.Verdicts[0].Granted
 }
 
 // passGrant offers a lone claim's grant to this server's host, whose step then also takes the claim off its queue.
 // Otherwise it goes through the inbox, where a first grant that started no call proves that none will. delivered is nil for a batch's.
-func (c *courier) passGrant(q *outgoing, bytes int, id string, first bool, delivered *pb.Delivered) {
+func (c *outboxRelay) passGrant(q *outgoing, bytes int, id string, first bool, delivered *pb.Delivered) {
 	done := func(recorded, used bool) {
 		if recorded {
 			c.end(q, trip{bytes: bytes, moved: true})
@@ -330,8 +330,8 @@ func (c *courier) passGrant(q *outgoing, bytes int, id string, first bool, deliv
 	}
 }
 
-// record has the sender's shard take delivered parcels off their queue.
-func (c *courier) record(q *outgoing, bytes int, d *pb.Delivered) {
+// record has the sender's shard take delivered outbox items off their queue.
+func (c *outboxRelay) record(q *outgoing, bytes int, d *pb.Delivered) {
 	if c.tenure.format.Load() < commitment.ReleasesEarly { // The key's shard may have heard first that the upgrade is finished.
 		d = d.CloneVT()
 		for _, verdict := range d.Verdicts {
@@ -356,7 +356,7 @@ var (
 	errUnrecorded = refusal.New(refusal.Unavailable, "the sender's shard cannot record the delivery")
 )
 
-func (c *courier) end(q *outgoing, t trip) {
+func (c *outboxRelay) end(q *outgoing, t trip) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t.bytes > 0 {
@@ -378,7 +378,7 @@ func (c *courier) end(q *outgoing, t trip) {
 		q.why, q.restUntil = t.why.Reason, now
 		if t.refused {
 			q.refusals++
-			q.restUntil += refusedBackoff.After(q.refusals) - courierRetry
+			q.restUntil += refusedBackoff.After(q.refusals) - outboxRelayRetry
 		}
 		c.resting = append(c.resting, q)
 	case t.empty && !q.refilled:

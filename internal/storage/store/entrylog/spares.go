@@ -1,4 +1,4 @@
-package tape
+package entrylog
 
 import (
 	"fmt"
@@ -10,7 +10,7 @@ const mostSpares = 64
 
 const sparePattern = "%d.spare"
 
-// Spares keeps files that have left the front of a tape, to become the next files of any tape in the folder. Writing over
+// Spares keeps files that have left the front of an entry log, to become the next files of any entry log in the folder. Writing over
 // a file takes less than half the time and CPU of filling a new one. Its zero value is ready, and a nil one keeps none.
 type Spares struct {
 	// mu is never held across a call to the disk, which may stall.

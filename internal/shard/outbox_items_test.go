@@ -49,7 +49,7 @@ func TestOutgoingPagesThroughBoundedFronts(t *testing.T) {
 	var seen []string
 	for page, _ := r.Outgoing(nil, 1); len(page) > 0; page, _ = r.Outgoing(page[0], 1) {
 		require.Len(t, page, 1)
-		seen = append(seen, fmt.Sprintf("%s|%s|%d", page[0].GetKey(), page[0].GetTo(), len(page[0].Parcels)))
+		seen = append(seen, fmt.Sprintf("%s|%s|%d", page[0].GetKey(), page[0].GetTo(), len(page[0].OutboxItems)))
 	}
 	require.Equal(t, []string{other + "||1", "|" + other + "|256", "|" + other + "0|1"}, seen)
 }
@@ -64,7 +64,7 @@ func TestAFullInboxTakesOnlyWhatTheRuntimeSends(t *testing.T) {
 	for range limits.SenderItems/256 + 1 {
 		r.carry()
 	}
-	require.Len(t, r.fronts()[0].Parcels, 1)
+	require.Len(t, r.fronts()[0].OutboxItems, 1)
 	r.refused(refusal.InboxFull, st.Deliver(r.fronts()[0]))
 	require.Equal(t, tesselv1.Status_REFUSED, r.refused(refusal.InboxFull, st.Queue(job, id(1), nil)).Receipt.Status)
 	r.ok(st.Wish(job, "c"))
@@ -121,15 +121,15 @@ func TestAStepThatBringsItsGrantTakesTheClaimOffItsQueue(t *testing.T) {
 	claiming(r)
 	r.ok(r.change(job, keyed("d", "k")))
 	front := r.fronts()[0]
-	front.Parcels = front.Parcels[:1]
+	front.OutboxItems = front.OutboxItems[:1]
 	answer := r.ok(st.Deliver(front)).Delivered
 	r.refused(refusal.WrongState, r.change(job, st.Grant("c")))
 	r.refused(refusal.WrongState, bringing("d", r.change(job, st.Grant("c"))))
 	r.ok(bringing("c", r.change(job)))
-	require.Len(t, r.fronts()[0].Parcels, 2, "a grant that is not recorded must still come")
+	require.Len(t, r.fronts()[0].OutboxItems, 2, "a grant that is not recorded must still come")
 
 	r.ok(bringing("c", r.change(job, st.Grant("c"), st.Release("c"))))
-	require.Equal(t, "d", r.fronts()[0].Parcels[0].GetClaim())
+	require.Equal(t, "d", r.fronts()[0].OutboxItems[0].GetClaim())
 	r.idle(st.Delivered(answer))
 	r.carry()
 	require.Empty(t, r.fronts())
@@ -142,7 +142,7 @@ func TestAGrantThatIsAlsoInTheInboxTakesNoOtherParcelOffTheQueue(t *testing.T) {
 	r.carry()
 	r.ok(r.change(job, keyed("d", "k")))
 	r.ok(bringing("c", r.change(job, st.Grant("c"), st.Settle("c", cancelled, unstarted))))
-	require.Len(t, r.fronts()[0].Parcels, 2)
+	require.Len(t, r.fronts()[0].OutboxItems, 2)
 	r.refused(refusal.WrongState, bringing("c", r.change(job, st.Grant("c"))))
 }
 

@@ -1,4 +1,4 @@
-package tape
+package entrylog
 
 import (
 	"bytes"
@@ -15,7 +15,7 @@ func TestAFreedFileIsWrittenAgainOnlyOnceItsReadersAreDone(t *testing.T) {
 	folder := Folder{FS: fs, FileBytes: 1000, Spares: new(Spares)}
 	first, end := folder.Open(ID{1, 1}, Front{}), int64(0)
 	var places []Place
-	write := func(to *Tape, count int) {
+	write := func(to *EntryLog, count int) {
 		w := to.Extend(end)
 		for range count {
 			place, _ := w.Add([]byte("job"), []shard.Link{{Position: uint64(len(places)), Entry: bytes.Repeat([]byte{byte(len(places))}, 450)}})
@@ -24,9 +24,9 @@ func TestAFreedFileIsWrittenAgainOnlyOnceItsReadersAreDone(t *testing.T) {
 		require.NoError(t, w.Close())
 		end = w.End()
 	}
-	requireWhole := func(tape *Tape, from int) {
+	requireWhole := func(entryLog *EntryLog, from int) {
 		for i := from; i < len(places); i++ {
-			c, err := tape.Read(places[i], nil)
+			c, err := entryLog.Read(places[i], nil)
 			require.NoError(t, err)
 			require.EqualValues(t, i, c.Entries().first)
 		}

@@ -1,4 +1,4 @@
-package tape
+package entrylog
 
 import (
 	"encoding/binary"
@@ -32,7 +32,7 @@ func (w *Writer) AddOrder(first uint64, spots []Spot) Place {
 }
 
 // ReadOrder returns the spots of an order chunk, which must list count entries from number first on.
-func (t *Tape) ReadOrder(place Place, first uint64, count int) ([]Spot, error) {
+func (t *EntryLog) ReadOrder(place Place, first uint64, count int) ([]Spot, error) {
 	c, err := t.Read(place, nil)
 	if err != nil {
 		return nil, err
@@ -56,8 +56,8 @@ func (t *Tape) ReadOrder(place Place, first uint64, count int) ([]Spot, error) {
 	return spots, nil
 }
 
-// ExpectSpan has the disk start on all that lies between two offsets before the tape's end.
-func (t *Tape) ExpectSpan(from, to int64) {
+// ExpectSpan has the disk start on all that lies between two offsets before the entry log's end.
+func (t *EntryLog) ExpectSpan(from, to int64) {
 	for ; from < to; from += pieceBytes {
 		t.Expect(Place{from, pieceBytes})
 	}

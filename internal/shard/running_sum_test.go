@@ -65,7 +65,7 @@ func TestARowThatChangedAfterItWasWrittenGivesNoWrongAnswer(t *testing.T) {
 }
 
 func TestAnUpgradeWithWaitingMessagesLeavesEveryReplicaTheSameTrail(t *testing.T) {
-	trails := map[string]bool{}
+	runningSums := map[string]bool{}
 	for range 10 {
 		u := &upgraded{newRig(t), shard.FirstFormat}
 		u.do(u.begin(job, runA))
@@ -74,9 +74,9 @@ func TestAnUpgradeWithWaitingMessagesLeavesEveryReplicaTheSameTrail(t *testing.T
 		}
 		u.format = 4
 		u.do(u.send(idleDock, 1, 1))
-		trails[string(u.tables.rows[trailKey])] = true
+		runningSums[string(u.tables.rows[runningSumKey])] = true
 	}
-	require.Len(t, trails, 1)
+	require.Len(t, runningSums, 1)
 }
 
 func TestAJournalThatIsShorterThanTheLeadersDiffersAndIsNotBroken(t *testing.T) {

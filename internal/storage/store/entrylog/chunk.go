@@ -1,4 +1,4 @@
-package tape
+package entrylog
 
 import (
 	"bufio"
@@ -121,14 +121,14 @@ func (c Chunk) Links(subject string, first uint64, visit func(shard.Link) bool) 
 	return true, nil
 }
 
-// Place says where a chunk is on its tape.
+// Place says where a chunk is on its entry log.
 type Place struct {
 	At   int64
 	Size int
 }
 
 // Read returns the sound chunk at a place, using buffer's memory if it can.
-func (t *Tape) Read(place Place, buffer Chunk) (Chunk, error) {
+func (t *EntryLog) Read(place Place, buffer Chunk) (Chunk, error) {
 	if place.Size > MaxChunkBytes {
 		return nil, t.damaged(place.At)
 	}
@@ -142,7 +142,7 @@ func (t *Tape) Read(place Place, buffer Chunk) (Chunk, error) {
 	return c, nil
 }
 
-func (t *Tape) damaged(at int64) error {
+func (t *EntryLog) damaged(at int64) error {
 	number, offset, _ := t.locate(at)
 	return fmt.Errorf("%w: the checksum at byte %d of %s is wrong", shard.ErrDamaged, offset, t.folder.path(t.ID, number))
 }
@@ -151,7 +151,7 @@ func (t *Tape) damaged(at int64) error {
 const piecesAhead = 4
 
 // Walk visits each chunk from one offset up to another, checked, until visit returns false.
-func (t *Tape) Walk(start, end int64, visit func(Chunk) bool) error {
+func (t *EntryLog) Walk(start, end int64, visit func(Chunk) bool) error {
 	from := bufio.NewReaderSize(io.NewSectionReader(t, start, end-start), int(min(end-start, pieceBytes)))
 	var c Chunk
 	for at, expected := start, start; at < end; at += int64(len(c)) {

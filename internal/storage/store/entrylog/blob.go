@@ -1,4 +1,4 @@
-package tape
+package entrylog
 
 import "slices"
 
@@ -17,8 +17,8 @@ func (w *Writer) addPart(part []byte) {
 	w.writeIfFull()
 }
 
-// Blobs reads a tape that holds only blobs, up to its end.
-func (t *Tape) Blobs(end int64) (blobs [][]byte, _ error) {
+// Blobs reads an entry log that holds only blobs, up to its end.
+func (t *EntryLog) Blobs(end int64) (blobs [][]byte, _ error) {
 	var blob []byte
 	err := t.Walk(0, end, func(c Chunk) bool {
 		if blob = append(blob, c[headerBytes:]...); len(c) == headerBytes {
