@@ -57,15 +57,21 @@ func (m jsonMarshaler) NewEncoder(w io.Writer) runtime.Encoder {
 	})
 }
 
-// errorBody is a refusal with all of its fields shown, even those that are zero.
+// errorBody is a refusal with its first three fields shown even if they are zero.
 type errorBody struct {
 	Code         string `json:"code"`
 	Reason       string `json:"reason"`
 	RetryAfterMS uint32 `json:"retry_after_ms"`
+	// HistoryBegins is in the API's own form of JSON.
+	HistoryBegins json.RawMessage `json:"history_begins,omitempty"`
 }
 
 func bodyOf(refused *tesselv1.Refusal) errorBody {
-	return errorBody{refused.Code, refused.Reason, refused.RetryAfterMs}
+	body := errorBody{Code: refused.Code, Reason: refused.Reason, RetryAfterMS: refused.RetryAfterMs}
+	if refused.HistoryBegins != nil {
+		body.HistoryBegins, _ = apijson.Marshal(refused.HistoryBegins) // Without it the refusal is still right.
+	}
+	return body
 }
 
 // failedSend is an errorBody with the rest of the receipt beside it, which may say that the refusal is provisional.
