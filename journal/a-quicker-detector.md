@@ -27,3 +27,7 @@ The stalls are of whole machines, so one link's say what to expect of all. A new
 Gaps in the second after a suspicion or a return do not count, or one failure would slow the next for ten minutes. A false alarm always counts.
 
 The counts above leave out the faults that met [a longer patience for full cores](leaders-at-the-peak.md), which those builds had. An hour's count of false alarms is still to be made.
+
+## With everything else
+
+Over 30 freezes on a quiet machine the median was 58 ms, and nine in ten took under 82, where version 6 took 84 and 136. Seven took 43 ms or less. One took 251, and was not traced.

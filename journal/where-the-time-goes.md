@@ -37,3 +37,18 @@ Three such servers kept 70,000 commitments a second, so each of twenty keeps 0.5
 - **The tail is one server.** 24 shards on 20 servers give four of them twice the others' leading. A closed loop then queues at the worst, and the rest idle.
 - **Leaders moved needlessly at the peak.** See [leaders at the peak](leaders-at-the-peak.md).
 - **The two slow failovers and a rack's waited for others.** See [a takeover's accidents](a-takeovers-accidents.md).
+
+## Three servers, after the rebuild
+
+[The main figures](../docs/reference/performance.md#main-figures) have the runs. The terminal was not run again, and no phase was traced.
+
+| | Before the rebuild | After | The limit |
+| --- | --- | --- | --- |
+| Commitments, thousands a second | 132, 132, 140, beside 78 for version 6 | 132, 135, 139, beside 85 | 860: twelve cores at 14 µs. That disk allows about 210. |
+| CPU for each, µs | Not kept | 74, 76, 74, so ten of the twelve cores compute | 14 |
+| With keys | 52, 45, 58, beside 55 | 83, 71, 64, beside 60 | |
+| The median freeze, ms | 89, 77, 101, beside 89 | 58, beside 84 | About 20 |
+
+**Plain commitments gained nothing.** Applying takes 41% fewer instructions and the host allocates under half as much, and neither shows in the rate. A build from halfway, with [both remedies for moving leaders](leaders-at-the-peak.md), gave 141, 135 and 147 on another such machine.
+What stands in the way is not known. The host's profile is flat and mostly waits for memory, so fewer instructions may buy little. Needless failovers and [packing](packed-proposals.md) are the other suspects.
+The next step is one quiet profile of the whole server, with cycles and cache misses, and then each merged change timed in turn.
