@@ -155,7 +155,7 @@ func subtestPatterns(r run) []string {
 		return lastDigits("/", "_changes")
 	case "TestAJobOutlivesItsTractorAndRunsOnce", "TestBreaksAndKillsDuringUploadsDocksAndUndocks", "TestKeepsPromisesUnderHonestStaleAndFaultyHosts",
 		"TestManyRandomFaults", "TestManyRandomFaultsWithWitnesses", "TestManyLivesOfASite", "TestManyRandomFaultsDuringReplacements",
-		"TestReplicasWithUnlikeMemoryEndWithTheSameRowsAndFilesOfKeys":
+		"TestReplicasWithUnlikeMemoryEndWithTheSameRowsAndFilesOfKeys", "TestStatesSurviveExpiryUnderLoadAndFaults":
 		return lastDigits("", "")
 	}
 	return nil
