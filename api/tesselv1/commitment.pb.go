@@ -990,7 +990,9 @@ type Promise struct {
 	// If not 0, the action was long when it was promised. It is then long on every host, with this span unless the host has its own.
 	ReportWithinMs uint32 `protobuf:"varint,14,opt,name=report_within_ms,json=reportWithinMs,proto3" json:"report_within_ms,omitempty"`
 	// Set while its deadline and earliest start may be early, since a tractor named them with its time in doubt.
-	Undated       *UndatedTimes `protobuf:"bytes,90,opt,name=undated,proto3" json:"undated,omitempty"`
+	Undated *UndatedTimes `protobuf:"bytes,90,opt,name=undated,proto3" json:"undated,omitempty"`
+	// That of the step that made it. Its calls and checks carry it.
+	Trace         *Trace `protobuf:"bytes,760,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1128,13 @@ func (x *Promise) GetReportWithinMs() uint32 {
 func (x *Promise) GetUndated() *UndatedTimes {
 	if x != nil {
 		return x.Undated
+	}
+	return nil
+}
+
+func (x *Promise) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -1984,7 +1993,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xb8\f\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/trace.proto\"\xb8\f\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -2054,7 +2063,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05stray\x18\x06 \x01(\bR\x05stray\x12*\n" +
 	"\fkept_unix_ms\x18\a \x01(\x03B\b\xf8\xf3(\x06\x80\xf4(\x01R\n" +
 	"keptUnixMs\x125\n" +
-	"\aundated\x18\b \x01(\v2\x11.tessel.v1.UptimeB\b\xf8\xf3(\a\x80\xf4(\x01R\aundated:\x04\xf8\xf3(\x05\"\xe2\x04\n" +
+	"\aundated\x18\b \x01(\v2\x11.tessel.v1.UptimeB\b\xf8\xf3(\a\x80\xf4(\x01R\aundated:\x04\xf8\xf3(\x05\"\x95\x05\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -2071,7 +2080,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\flatest_start\x18\f \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x05R\vlatestStart\x12+\n" +
 	"\x0estarts_offline\x18\r \x01(\bB\x04\xf8\xf3(\x05R\rstartsOffline\x12.\n" +
 	"\x10report_within_ms\x18\x0e \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x127\n" +
-	"\aundated\x18Z \x01(\v2\x17.tessel.v1.UndatedTimesB\x04\xf8\xf3(\aR\aundated\"]\n" +
+	"\aundated\x18Z \x01(\v2\x17.tessel.v1.UndatedTimesB\x04\xf8\xf3(\aR\aundated\x121\n" +
+	"\x05trace\x18\xf8\x05 \x01(\v2\x10.tessel.v1.TraceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05trace\"]\n" +
 	"\fUndatedTimes\x12%\n" +
 	"\x04made\x18\x01 \x01(\v2\x11.tessel.v1.UptimeR\x04made\x12 \n" +
 	"\fmade_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -2217,6 +2227,7 @@ var file_tessel_v1_commitment_proto_goTypes = []any{
 	(*FreshKey)(nil),              // 15: tessel.v1.FreshKey
 	(*Uptime)(nil),                // 16: tessel.v1.Uptime
 	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*Trace)(nil),                 // 18: tessel.v1.Trace
 }
 var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	1,  // 0: tessel.v1.Commitment.state:type_name -> tessel.v1.CommitmentState
@@ -2242,26 +2253,27 @@ var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	17, // 20: tessel.v1.Promise.earliest_start:type_name -> google.protobuf.Timestamp
 	17, // 21: tessel.v1.Promise.latest_start:type_name -> google.protobuf.Timestamp
 	10, // 22: tessel.v1.Promise.undated:type_name -> tessel.v1.UndatedTimes
-	16, // 23: tessel.v1.UndatedTimes.made:type_name -> tessel.v1.Uptime
-	4,  // 24: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
-	17, // 25: tessel.v1.Wait.since:type_name -> google.protobuf.Timestamp
-	1,  // 26: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
-	3,  // 27: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
-	9,  // 28: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
-	13, // 29: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
-	13, // 30: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
-	15, // 31: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
-	6,  // 32: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
-	8,  // 33: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
-	7,  // 34: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
-	0,  // 35: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
-	17, // 36: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
-	3,  // 37: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	18, // 23: tessel.v1.Promise.trace:type_name -> tessel.v1.Trace
+	16, // 24: tessel.v1.UndatedTimes.made:type_name -> tessel.v1.Uptime
+	4,  // 25: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
+	17, // 26: tessel.v1.Wait.since:type_name -> google.protobuf.Timestamp
+	1,  // 27: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
+	3,  // 28: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
+	9,  // 29: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
+	13, // 30: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
+	13, // 31: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
+	15, // 32: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
+	6,  // 33: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
+	8,  // 34: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
+	7,  // 35: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
+	0,  // 36: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
+	17, // 37: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
+	3,  // 38: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_commitment_proto_init() }
@@ -2270,6 +2282,7 @@ func file_tessel_v1_commitment_proto_init() {
 		return
 	}
 	file_tessel_v1_since_proto_init()
+	file_tessel_v1_trace_proto_init()
 	file_tessel_v1_commitment_proto_msgTypes[9].OneofWrappers = []any{
 		(*CommitmentChange_Open)(nil),
 		(*CommitmentChange_KeyGranted)(nil),

@@ -443,7 +443,9 @@ type QueuedRequest struct {
 	Seconds  uint32 `protobuf:"varint,5,opt,name=seconds,proto3" json:"seconds,omitempty"`
 	QueuedMs uint64 `protobuf:"varint,6,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	// As in SendRequest. It is 0 if the first release queued the request.
-	Caller        uint64 `protobuf:"fixed64,7,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller uint64 `protobuf:"fixed64,7,opt,name=caller,proto3" json:"caller,omitempty"`
+	// As in SendRequest.
+	Trace         *Trace `protobuf:"bytes,760,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,15 +529,24 @@ func (x *QueuedRequest) GetCaller() uint64 {
 	return 0
 }
 
+func (x *QueuedRequest) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
 // Delivery is a message from another subject.
 type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The sender's entry, and the message's place in it.
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Index         uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Command       string `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
-	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Index    uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Command  string `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
+	Data     []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// As in Message.
+	Trace         *Trace `protobuf:"bytes,760,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +612,13 @@ func (x *Delivery) GetCommand() string {
 func (x *Delivery) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *Delivery) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -1370,7 +1388,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\x8f\b\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/trace.proto\"\x8f\b\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -1401,7 +1419,7 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
 	"commitment\x12\x1a\n" +
-	"\bfailures\x18\x02 \x01(\rR\bfailures\"\xe8\x01\n" +
+	"\bfailures\x18\x02 \x01(\rR\bfailures\"\x9b\x02\n" +
 	"\rQueuedRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.tessel.v1.RequestIDR\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
@@ -1409,13 +1427,15 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\aexpires\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x18\n" +
 	"\aseconds\x18\x05 \x01(\rR\aseconds\x12\x1b\n" +
 	"\tqueued_ms\x18\x06 \x01(\x04R\bqueuedMs\x12\x16\n" +
-	"\x06caller\x18\a \x01(\x06R\x06caller\"~\n" +
+	"\x06caller\x18\a \x01(\x06R\x06caller\x121\n" +
+	"\x05trace\x18\xf8\x05 \x01(\v2\x10.tessel.v1.TraceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05trace\"\xb1\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xea\x01\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x121\n" +
+	"\x05trace\x18\xf8\x05 \x01(\v2\x10.tessel.v1.TraceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05trace\"\xea\x01\n" +
 	"\bSetTimer\x12&\n" +
 	"\x05timer\x18\x01 \x01(\v2\x10.tessel.v1.TimerR\x05timer\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x17\n" +
@@ -1519,13 +1539,14 @@ var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*Refusal)(nil),               // 17: tessel.v1.Refusal
 	(*RequestID)(nil),             // 18: tessel.v1.RequestID
 	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*Timer)(nil),                 // 20: tessel.v1.Timer
-	(*Uptime)(nil),                // 21: tessel.v1.Uptime
-	(*Release)(nil),               // 22: tessel.v1.Release
-	(*Settlement)(nil),            // 23: tessel.v1.Settlement
-	(*Acceptance)(nil),            // 24: tessel.v1.Acceptance
-	(*OutsideReport)(nil),         // 25: tessel.v1.OutsideReport
-	(*HandOver)(nil),              // 26: tessel.v1.HandOver
+	(*Trace)(nil),                 // 20: tessel.v1.Trace
+	(*Timer)(nil),                 // 21: tessel.v1.Timer
+	(*Uptime)(nil),                // 22: tessel.v1.Uptime
+	(*Release)(nil),               // 23: tessel.v1.Release
+	(*Settlement)(nil),            // 24: tessel.v1.Settlement
+	(*Acceptance)(nil),            // 25: tessel.v1.Acceptance
+	(*OutsideReport)(nil),         // 26: tessel.v1.OutsideReport
+	(*HandOver)(nil),              // 27: tessel.v1.HandOver
 }
 var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	2,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
@@ -1545,22 +1566,24 @@ var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	17, // 14: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
 	18, // 15: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
 	19, // 16: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
-	20, // 17: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
-	21, // 18: tessel.v1.SetTimer.undated:type_name -> tessel.v1.Uptime
-	22, // 19: tessel.v1.Report.release:type_name -> tessel.v1.Release
-	23, // 20: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	24, // 21: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
-	25, // 22: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
-	7,  // 23: tessel.v1.Report.checked:type_name -> tessel.v1.Checked
-	19, // 24: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
-	23, // 25: tessel.v1.Checked.ending:type_name -> tessel.v1.Settlement
-	23, // 26: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	26, // 27: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	20, // 17: tessel.v1.QueuedRequest.trace:type_name -> tessel.v1.Trace
+	20, // 18: tessel.v1.Delivery.trace:type_name -> tessel.v1.Trace
+	21, // 19: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
+	22, // 20: tessel.v1.SetTimer.undated:type_name -> tessel.v1.Uptime
+	23, // 21: tessel.v1.Report.release:type_name -> tessel.v1.Release
+	24, // 22: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
+	25, // 23: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
+	26, // 24: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
+	7,  // 25: tessel.v1.Report.checked:type_name -> tessel.v1.Checked
+	19, // 26: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
+	24, // 27: tessel.v1.Checked.ending:type_name -> tessel.v1.Settlement
+	24, // 28: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	27, // 29: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }
@@ -1573,6 +1596,7 @@ func file_tessel_v1_inbox_proto_init() {
 	file_tessel_v1_mail_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_since_proto_init()
+	file_tessel_v1_trace_proto_init()
 	file_tessel_v1_inbox_proto_msgTypes[0].OneofWrappers = []any{
 		(*InboxItem_Request)(nil),
 		(*InboxItem_Message)(nil),

@@ -125,7 +125,9 @@ type Entry struct {
 	// Set if the step sets or clears its subject's due time.
 	Due *Due `protobuf:"bytes,731,opt,name=due,proto3" json:"due,omitempty"`
 	// Set if the step records that an operator discarded some of its subject's messages.
-	Discarded     *DiscardedMessages `protobuf:"bytes,732,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	Discarded *DiscardedMessages `protobuf:"bytes,732,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	// That of the request, the message or the commitment that the step is about.
+	Trace         *Trace `protobuf:"bytes,760,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +333,13 @@ func (x *Entry) GetDue() *Due {
 func (x *Entry) GetDiscarded() *DiscardedMessages {
 	if x != nil {
 		return x.Discarded
+	}
+	return nil
+}
+
+func (x *Entry) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -1068,10 +1077,12 @@ func (x *Parking) GetFailure() *Refusal {
 
 // Message is a command for another subject.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
-	Command       string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	To      string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Command string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// That of the step that sent it.
+	Trace         *Trace `protobuf:"bytes,760,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1123,6 +1134,13 @@ func (x *Message) GetCommand() string {
 func (x *Message) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *Message) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -1441,7 +1459,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x16tessel/v1/labels.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xe2\b\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x16tessel/v1/labels.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/trace.proto\"\x95\t\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1468,7 +1486,8 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\aundated\x18\xbd\x05 \x01(\v2\x11.tessel.v1.UptimeB\b\xf8\xf3(\a\x80\xf4(\x01R\aundated\x123\n" +
 	"\x06labels\x18\xda\x05 \x03(\v2\x10.tessel.v1.LabelB\b\xf8\xf3(\a\x80\xf4(\x01R\x06labels\x12+\n" +
 	"\x03due\x18\xdb\x05 \x01(\v2\x0e.tessel.v1.DueB\b\xf8\xf3(\a\x80\xf4(\x01R\x03due\x12E\n" +
-	"\tdiscarded\x18\xdc\x05 \x01(\v2\x1c.tessel.v1.DiscardedMessagesB\b\xf8\xf3(\a\x80\xf4(\x01R\tdiscarded\"n\n" +
+	"\tdiscarded\x18\xdc\x05 \x01(\v2\x1c.tessel.v1.DiscardedMessagesB\b\xf8\xf3(\a\x80\xf4(\x01R\tdiscarded\x121\n" +
+	"\x05trace\x18\xf8\x05 \x01(\v2\x10.tessel.v1.TraceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05trace\"n\n" +
 	"\x0fOvertakenRuling\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
@@ -1523,11 +1542,12 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\aParking\x12&\n" +
 	"\x05cause\x18\x01 \x01(\v2\x10.tessel.v1.CauseR\x05cause\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.tessel.v1.RequestIDR\arequest\x12,\n" +
-	"\afailure\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"G\n" +
+	"\afailure\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"z\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xa7\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x121\n" +
+	"\x05trace\x18\xf8\x05 \x01(\v2\x10.tessel.v1.TraceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05trace\"\xa7\x01\n" +
 	"\x05Timer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x03due\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03due\x12\x18\n" +
@@ -1603,9 +1623,10 @@ var file_tessel_v1_journal_proto_goTypes = []any{
 	(*Label)(nil),                 // 21: tessel.v1.Label
 	(*Due)(nil),                   // 22: tessel.v1.Due
 	(*DiscardedMessages)(nil),     // 23: tessel.v1.DiscardedMessages
-	(*Settlement)(nil),            // 24: tessel.v1.Settlement
-	(*RequestID)(nil),             // 25: tessel.v1.RequestID
-	(*Refusal)(nil),               // 26: tessel.v1.Refusal
+	(*Trace)(nil),                 // 24: tessel.v1.Trace
+	(*Settlement)(nil),            // 25: tessel.v1.Settlement
+	(*RequestID)(nil),             // 26: tessel.v1.RequestID
+	(*Refusal)(nil),               // 27: tessel.v1.Refusal
 }
 var file_tessel_v1_journal_proto_depIdxs = []int32{
 	18, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
@@ -1625,23 +1646,25 @@ var file_tessel_v1_journal_proto_depIdxs = []int32{
 	21, // 14: tessel.v1.Entry.labels:type_name -> tessel.v1.Label
 	22, // 15: tessel.v1.Entry.due:type_name -> tessel.v1.Due
 	23, // 16: tessel.v1.Entry.discarded:type_name -> tessel.v1.DiscardedMessages
-	24, // 17: tessel.v1.OvertakenRuling.settlement:type_name -> tessel.v1.Settlement
-	1,  // 18: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
-	8,  // 19: tessel.v1.Begin.host:type_name -> tessel.v1.Host
-	0,  // 20: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
-	25, // 21: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
-	26, // 22: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
-	11, // 23: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
-	25, // 24: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
-	26, // 25: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
-	18, // 26: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
-	15, // 27: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
-	17, // 28: tessel.v1.Snapshot.provenance:type_name -> tessel.v1.Provenance
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 17: tessel.v1.Entry.trace:type_name -> tessel.v1.Trace
+	25, // 18: tessel.v1.OvertakenRuling.settlement:type_name -> tessel.v1.Settlement
+	1,  // 19: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
+	8,  // 20: tessel.v1.Begin.host:type_name -> tessel.v1.Host
+	0,  // 21: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
+	26, // 22: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
+	27, // 23: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
+	11, // 24: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
+	26, // 25: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
+	27, // 26: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
+	24, // 27: tessel.v1.Message.trace:type_name -> tessel.v1.Trace
+	18, // 28: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	15, // 29: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
+	17, // 30: tessel.v1.Snapshot.provenance:type_name -> tessel.v1.Provenance
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_journal_proto_init() }
@@ -1654,6 +1677,7 @@ func file_tessel_v1_journal_proto_init() {
 	file_tessel_v1_mail_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_since_proto_init()
+	file_tessel_v1_trace_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -118,6 +118,8 @@ type SendRequest struct {
 	// For client libraries: that is only when this client first had the id, which another may have sent before. So it can show that
 	// the request is from before a loss, and never that it is new. Over HTTP, the header Tessel-Dated-By-Client sets it too.
 	DatedByClient bool `protobuf:"varint,171,opt,name=dated_by_client,json=datedByClient,proto3" json:"dated_by_client,omitempty"`
+	// Without it, a single call's headers or metadata of the same names are used. It is no part of the request's content, so a retry may have another.
+	Trace         *Trace `protobuf:"bytes,760,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (x *SendRequest) GetDatedByClient() bool {
 		return x.DatedByClient
 	}
 	return false
+}
+
+func (x *SendRequest) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
 }
 
 // RequestID is a SendRequest's request_id and sequence.
@@ -574,7 +583,7 @@ var File_tessel_v1_request_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/request.proto\x12\ttessel.v1\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/since.proto\"\xf4\x02\n" +
+	"\x17tessel/v1/request.proto\x12\ttessel.v1\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/trace.proto\"\xa7\x03\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
@@ -587,7 +596,8 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\x06caller\x18\b \x01(\x06R\x06caller\x12.\n" +
 	"\x13await_settlement_ms\x18\t \x01(\rR\x11awaitSettlementMs\x12,\n" +
 	"\x12first_sent_unix_ms\x18\xaa\x01 \x01(\x03R\x0ffirstSentUnixMs\x121\n" +
-	"\x0fdated_by_client\x18\xab\x01 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\rdatedByClient\";\n" +
+	"\x0fdated_by_client\x18\xab\x01 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\rdatedByClient\x121\n" +
+	"\x05trace\x18\xf8\x05 \x01(\v2\x10.tessel.v1.TraceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05trace\";\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xaf\x03\n" +
@@ -648,18 +658,20 @@ var file_tessel_v1_request_proto_goTypes = []any{
 	(*Receipt)(nil),      // 3: tessel.v1.Receipt
 	(*Refusal)(nil),      // 4: tessel.v1.Refusal
 	(*HistoryStart)(nil), // 5: tessel.v1.HistoryStart
-	(*Settlement)(nil),   // 6: tessel.v1.Settlement
+	(*Trace)(nil),        // 6: tessel.v1.Trace
+	(*Settlement)(nil),   // 7: tessel.v1.Settlement
 }
 var file_tessel_v1_request_proto_depIdxs = []int32{
-	0, // 0: tessel.v1.Receipt.status:type_name -> tessel.v1.Status
-	4, // 1: tessel.v1.Receipt.refusal:type_name -> tessel.v1.Refusal
-	6, // 2: tessel.v1.Receipt.settlements:type_name -> tessel.v1.Settlement
-	5, // 3: tessel.v1.Refusal.history_begins:type_name -> tessel.v1.HistoryStart
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 0: tessel.v1.SendRequest.trace:type_name -> tessel.v1.Trace
+	0, // 1: tessel.v1.Receipt.status:type_name -> tessel.v1.Status
+	4, // 2: tessel.v1.Receipt.refusal:type_name -> tessel.v1.Refusal
+	7, // 3: tessel.v1.Receipt.settlements:type_name -> tessel.v1.Settlement
+	5, // 4: tessel.v1.Refusal.history_begins:type_name -> tessel.v1.HistoryStart
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_request_proto_init() }
@@ -669,6 +681,7 @@ func file_tessel_v1_request_proto_init() {
 	}
 	file_tessel_v1_commitment_proto_init()
 	file_tessel_v1_since_proto_init()
+	file_tessel_v1_trace_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
