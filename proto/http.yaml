@@ -36,4 +36,6 @@ http:
     - {selector: tessel.v1.Admin.ImportKeys, post: /v1/keys/import, body: "*"}
     - {selector: tessel.v1.Admin.BeginDecision, post: /v1/decisions, body: "*"}
     - {selector: tessel.v1.Admin.FinishUpgrade, post: /v1/upgrade/finish, body: "*"}
+    - {selector: tessel.v1.Admin.GetExpiry, get: /v1/expiry}
+    - {selector: tessel.v1.Admin.ConfirmExpiry, post: /v1/expiry/confirm, body: "*"}
     - {selector: tessel.v1.Admin.SetRoomRule, post: /v1/rooms/rule, body: "*"}

@@ -2042,7 +2042,7 @@ var File_tessel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\x1a\x17tessel/v1/upgrade.proto\"E\n" +
+	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x16tessel/v1/expiry.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\x1a\x17tessel/v1/upgrade.proto\"E\n" +
 	"\x0eGetSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -2236,7 +2236,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bDRAINING\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\v\n" +
-	"\aREMOVED\x10\x042\xca\b\n" +
+	"\aREMOVED\x10\x042\xcc\t\n" +
 	"\x05Admin\x12;\n" +
 	"\aGetSite\x12\x19.tessel.v1.GetSiteRequest\x1a\x15.tessel.v1.SiteStatus\x12>\n" +
 	"\vDrainServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12@\n" +
@@ -2254,7 +2254,9 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\rRetireSubject\x12\x1f.tessel.v1.RetireSubjectRequest\x1a .tessel.v1.RetireSubjectResponse\x12J\n" +
 	"\rBeginDecision\x12\x1f.tessel.v1.BeginDecisionRequest\x1a\x18.tessel.v1.DecisionToken\x12G\n" +
 	"\rFinishUpgrade\x12\x1f.tessel.v1.FinishUpgradeRequest\x1a\x15.tessel.v1.SiteStatus\x12C\n" +
-	"\vSetRoomRule\x12\x1d.tessel.v1.SetRoomRuleRequest\x1a\x15.tessel.v1.SiteStatusB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\vSetRoomRule\x12\x1d.tessel.v1.SetRoomRuleRequest\x1a\x15.tessel.v1.SiteStatus\x12;\n" +
+	"\tGetExpiry\x12\x1b.tessel.v1.GetExpiryRequest\x1a\x11.tessel.v1.Expiry\x12C\n" +
+	"\rConfirmExpiry\x12\x1f.tessel.v1.ConfirmExpiryRequest\x1a\x11.tessel.v1.ExpiryB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_admin_proto_rawDescOnce sync.Once
@@ -2306,9 +2308,12 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*ImportKeysRequest)(nil),      // 32: tessel.v1.ImportKeysRequest
 	(*FinishUpgradeRequest)(nil),   // 33: tessel.v1.FinishUpgradeRequest
 	(*SetRoomRuleRequest)(nil),     // 34: tessel.v1.SetRoomRuleRequest
-	(*Loss)(nil),                   // 35: tessel.v1.Loss
-	(*ImportKeysResponse)(nil),     // 36: tessel.v1.ImportKeysResponse
-	(*Description)(nil),            // 37: tessel.v1.Description
+	(*GetExpiryRequest)(nil),       // 35: tessel.v1.GetExpiryRequest
+	(*ConfirmExpiryRequest)(nil),   // 36: tessel.v1.ConfirmExpiryRequest
+	(*Loss)(nil),                   // 37: tessel.v1.Loss
+	(*ImportKeysResponse)(nil),     // 38: tessel.v1.ImportKeysResponse
+	(*Description)(nil),            // 39: tessel.v1.Description
+	(*Expiry)(nil),                 // 40: tessel.v1.Expiry
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
@@ -2350,24 +2355,28 @@ var file_tessel_v1_admin_proto_depIdxs = []int32{
 	12, // 36: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
 	33, // 37: tessel.v1.Admin.FinishUpgrade:input_type -> tessel.v1.FinishUpgradeRequest
 	34, // 38: tessel.v1.Admin.SetRoomRule:input_type -> tessel.v1.SetRoomRuleRequest
-	14, // 39: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	14, // 40: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	14, // 41: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	14, // 42: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	6,  // 43: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	35, // 44: tessel.v1.Admin.GetLoss:output_type -> tessel.v1.Loss
-	35, // 45: tessel.v1.Admin.CloseLoss:output_type -> tessel.v1.Loss
-	35, // 46: tessel.v1.Admin.AllowUndated:output_type -> tessel.v1.Loss
-	36, // 47: tessel.v1.Admin.ImportKeys:output_type -> tessel.v1.ImportKeysResponse
-	9,  // 48: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	37, // 49: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	37, // 50: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	21, // 51: tessel.v1.Admin.RetireSubject:output_type -> tessel.v1.RetireSubjectResponse
-	13, // 52: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
-	14, // 53: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
-	14, // 54: tessel.v1.Admin.SetRoomRule:output_type -> tessel.v1.SiteStatus
-	39, // [39:55] is the sub-list for method output_type
-	23, // [23:39] is the sub-list for method input_type
+	35, // 39: tessel.v1.Admin.GetExpiry:input_type -> tessel.v1.GetExpiryRequest
+	36, // 40: tessel.v1.Admin.ConfirmExpiry:input_type -> tessel.v1.ConfirmExpiryRequest
+	14, // 41: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	14, // 42: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	14, // 43: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	14, // 44: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	6,  // 45: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	37, // 46: tessel.v1.Admin.GetLoss:output_type -> tessel.v1.Loss
+	37, // 47: tessel.v1.Admin.CloseLoss:output_type -> tessel.v1.Loss
+	37, // 48: tessel.v1.Admin.AllowUndated:output_type -> tessel.v1.Loss
+	38, // 49: tessel.v1.Admin.ImportKeys:output_type -> tessel.v1.ImportKeysResponse
+	9,  // 50: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	39, // 51: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	39, // 52: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	21, // 53: tessel.v1.Admin.RetireSubject:output_type -> tessel.v1.RetireSubjectResponse
+	13, // 54: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
+	14, // 55: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
+	14, // 56: tessel.v1.Admin.SetRoomRule:output_type -> tessel.v1.SiteStatus
+	40, // 57: tessel.v1.Admin.GetExpiry:output_type -> tessel.v1.Expiry
+	40, // 58: tessel.v1.Admin.ConfirmExpiry:output_type -> tessel.v1.Expiry
+	41, // [41:59] is the sub-list for method output_type
+	23, // [23:41] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -2379,6 +2388,7 @@ func file_tessel_v1_admin_proto_init() {
 		return
 	}
 	file_tessel_v1_code_proto_init()
+	file_tessel_v1_expiry_proto_init()
 	file_tessel_v1_journal_proto_init()
 	file_tessel_v1_loss_proto_init()
 	file_tessel_v1_parked_proto_init()

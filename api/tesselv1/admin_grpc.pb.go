@@ -35,6 +35,8 @@ const (
 	Admin_BeginDecision_FullMethodName   = "/tessel.v1.Admin/BeginDecision"
 	Admin_FinishUpgrade_FullMethodName   = "/tessel.v1.Admin/FinishUpgrade"
 	Admin_SetRoomRule_FullMethodName     = "/tessel.v1.Admin/SetRoomRule"
+	Admin_GetExpiry_FullMethodName       = "/tessel.v1.Admin/GetExpiry"
+	Admin_ConfirmExpiry_FullMethodName   = "/tessel.v1.Admin/ConfirmExpiry"
 )
 
 // AdminClient is the client API for Admin service.
@@ -79,6 +81,10 @@ type AdminClient interface {
 	FinishUpgrade(ctx context.Context, in *FinishUpgradeRequest, opts ...grpc.CallOption) (*SiteStatus, error)
 	// SetRoomRule relaxes or enforces the rule that each replica of a shard has a server room of its own.
 	SetRoomRule(ctx context.Context, in *SetRoomRuleRequest, opts ...grpc.CallOption) (*SiteStatus, error)
+	// GetExpiry says how much of a site's history has expired, how much is due, and what holds that back.
+	GetExpiry(ctx context.Context, in *GetExpiryRequest, opts ...grpc.CallOption) (*Expiry, error)
+	// ConfirmExpiry lets history that is older than the servers' keep_history be deleted for good, or stops that.
+	ConfirmExpiry(ctx context.Context, in *ConfirmExpiryRequest, opts ...grpc.CallOption) (*Expiry, error)
 }
 
 type adminClient struct {
@@ -258,6 +264,26 @@ func (c *adminClient) SetRoomRule(ctx context.Context, in *SetRoomRuleRequest, o
 	return out, nil
 }
 
+func (c *adminClient) GetExpiry(ctx context.Context, in *GetExpiryRequest, opts ...grpc.CallOption) (*Expiry, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Expiry)
+	err := c.cc.Invoke(ctx, Admin_GetExpiry_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ConfirmExpiry(ctx context.Context, in *ConfirmExpiryRequest, opts ...grpc.CallOption) (*Expiry, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Expiry)
+	err := c.cc.Invoke(ctx, Admin_ConfirmExpiry_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -300,6 +326,10 @@ type AdminServer interface {
 	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*SiteStatus, error)
 	// SetRoomRule relaxes or enforces the rule that each replica of a shard has a server room of its own.
 	SetRoomRule(context.Context, *SetRoomRuleRequest) (*SiteStatus, error)
+	// GetExpiry says how much of a site's history has expired, how much is due, and what holds that back.
+	GetExpiry(context.Context, *GetExpiryRequest) (*Expiry, error)
+	// ConfirmExpiry lets history that is older than the servers' keep_history be deleted for good, or stops that.
+	ConfirmExpiry(context.Context, *ConfirmExpiryRequest) (*Expiry, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -357,6 +387,12 @@ func (UnimplementedAdminServer) FinishUpgrade(context.Context, *FinishUpgradeReq
 }
 func (UnimplementedAdminServer) SetRoomRule(context.Context, *SetRoomRuleRequest) (*SiteStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRoomRule not implemented")
+}
+func (UnimplementedAdminServer) GetExpiry(context.Context, *GetExpiryRequest) (*Expiry, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetExpiry not implemented")
+}
+func (UnimplementedAdminServer) ConfirmExpiry(context.Context, *ConfirmExpiryRequest) (*Expiry, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmExpiry not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -660,6 +696,42 @@ func _Admin_SetRoomRule_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GetExpiry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetExpiryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetExpiry(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetExpiry_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetExpiry(ctx, req.(*GetExpiryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ConfirmExpiry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmExpiryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ConfirmExpiry(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ConfirmExpiry_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ConfirmExpiry(ctx, req.(*ConfirmExpiryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -726,6 +798,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetRoomRule",
 			Handler:    _Admin_SetRoomRule_Handler,
+		},
+		{
+			MethodName: "GetExpiry",
+			Handler:    _Admin_GetExpiry_Handler,
+		},
+		{
+			MethodName: "ConfirmExpiry",
+			Handler:    _Admin_ConfirmExpiry_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/expiry"
 )
 
@@ -19,6 +22,22 @@ func (n *lifetime) expireHistory() {
 		Store: g.state, Replicas: g.shards, Roster: n.roster, Map: n.maps.Map, SaveBeginning: n.states.saveBeginning, SavedFloor: g.history.SavedFloor,
 		Archive: g.archive(), Continuous: cfg.ContinuousBackup, TakesBackup: g.backups.Taking, Clock: n.clock, Log: cfg.Log,
 	}).Run)
+}
+
+// answerExpiry returns nil unless this server leads the shard.
+func (g *groups) answerExpiry(ctx context.Context, id uint32) *pb.Answer {
+	n, r := g.node, g.shards.Get(id)
+	if r == nil || g.shards.Query(ctx, id, pb.TimelineQuery()) == nil {
+		return nil
+	}
+	if n.maps.Map().Active() < version.Expires {
+		return shard.Refused(refusal.AwaitsFinish("expiry", version.Expires))
+	}
+	standing, err := expiry.Standing(r, n.maps.Map(), n.roster.View(), n.clock.Now())
+	if err != nil {
+		return nil // The store has failed or closed, and the next leader will answer.
+	}
+	return &pb.Answer{Answer: &pb.Answer_ExpiryStanding{ExpiryStanding: standing}}
 }
 
 // ConfirmPeriod gives each shard an operator's word that its history may expire after a period. 0 takes that back.

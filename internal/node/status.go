@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/controller"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/storage/expiry"
 )
 
 // relayedStatusTime bounds the wait for another site's server, which spends half of it at most on its roll call.
@@ -99,6 +100,7 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 	}
 	view := n.roster.View()
 	n.reportArchive(status, m, view)
+	status.Warnings = append(status.Warnings, expiry.Warnings(m, view)...)
 	status.Code = codeInUse(view, n.fleet.Code())
 	status.Warnings = append(status.Warnings, codeWarnings(view, status.Tractors)...)
 	status.Warnings = slices.Concat(status.Warnings, commandWarnings(view), n.expiryWarnings())

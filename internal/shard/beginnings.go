@@ -213,3 +213,21 @@ func ExpiryHold(tables Reader) (why string, err error) {
 	}
 	return why, err
 }
+
+// CountDueHistory fills in how much has outlasted a period, and has not expired.
+func CountDueHistory(tables Reader, now Now, periodMS uint64, into *tesselv1.ShardExpiry) error {
+	return guard(func() {
+		v, size := viewOf(tables), int64(0)
+		floor := v.expiryRow().GetFloor()
+		v.scan(segmentTable.key().number(floor.GetSegment()+1), segmentTable.key().end(), func(_, value []byte) bool {
+			s := decode[pb.Segment](value)
+			if s.Level == 0 {
+				size += s.Bytes
+			}
+			if now.outlasts(s, periodMS) {
+				into.DueEntries, into.DueBytes, into.DueByUnixMs = s.Through-floor.GetThrough(), size, s.SealedUnixMs
+			}
+			return s.SealedClockMs+periodMS <= now.ClockMS || s.SealedUnixMs == 0
+		})
+	})
+}

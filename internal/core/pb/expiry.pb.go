@@ -624,11 +624,65 @@ func (x *ExpiryReport) GetTakesBackup() bool {
 	return false
 }
 
+// ExpiryStanding is one leader's account.
+type ExpiryStanding struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Expiry *tesselv1.Expiry       `protobuf:"bytes,1,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// What its shard would take as an operator's word, but for the period.
+	Offer         *KeepHistory `protobuf:"bytes,2,opt,name=offer,proto3" json:"offer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryStanding) Reset() {
+	*x = ExpiryStanding{}
+	mi := &file_tessel_cluster_expiry_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryStanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryStanding) ProtoMessage() {}
+
+func (x *ExpiryStanding) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_expiry_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryStanding.ProtoReflect.Descriptor instead.
+func (*ExpiryStanding) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_expiry_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ExpiryStanding) GetExpiry() *tesselv1.Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+func (x *ExpiryStanding) GetOffer() *KeepHistory {
+	if x != nil {
+		return x.Offer
+	}
+	return nil
+}
+
 var File_tessel_cluster_expiry_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_expiry_proto_rawDesc = "" +
 	"\n" +
-	"\x1btessel/cluster/expiry.proto\x12\x0etessel.cluster\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"f\n" +
+	"\x1btessel/cluster/expiry.proto\x12\x0etessel.cluster\x1a\x16tessel/v1/expiry.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"f\n" +
 	"\vKeepHistory\x12\x1b\n" +
 	"\tperiod_ms\x18\x01 \x01(\x04R\bperiodMs\x12\"\n" +
 	"\rgiven_unix_ms\x18\x02 \x01(\x03R\vgivenUnixMs\x12\x10\n" +
@@ -685,7 +739,10 @@ const file_tessel_cluster_expiry_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
 	"\x11ArchiveHoldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01:\x04\xf8\xf3(\aB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01:\x04\xf8\xf3(\a\"t\n" +
+	"\x0eExpiryStanding\x12)\n" +
+	"\x06expiry\x18\x01 \x01(\v2\x11.tessel.v1.ExpiryR\x06expiry\x121\n" +
+	"\x05offer\x18\x02 \x01(\v2\x1b.tessel.cluster.KeepHistoryR\x05offer:\x04\xf8\xf3(\aB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_expiry_proto_rawDescOnce sync.Once
@@ -699,7 +756,7 @@ func file_tessel_cluster_expiry_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_expiry_proto_rawDescData
 }
 
-var file_tessel_cluster_expiry_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tessel_cluster_expiry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tessel_cluster_expiry_proto_goTypes = []any{
 	(*KeepHistory)(nil),       // 0: tessel.cluster.KeepHistory
 	(*ExpirySpan)(nil),        // 1: tessel.cluster.ExpirySpan
@@ -709,27 +766,31 @@ var file_tessel_cluster_expiry_proto_goTypes = []any{
 	(*BeginningRow)(nil),      // 5: tessel.cluster.BeginningRow
 	(*ExpiryRow)(nil),         // 6: tessel.cluster.ExpiryRow
 	(*ExpiryReport)(nil),      // 7: tessel.cluster.ExpiryReport
-	nil,                       // 8: tessel.cluster.ExpiryReport.FloorsEntry
-	nil,                       // 9: tessel.cluster.ExpiryReport.HoldsEntry
-	nil,                       // 10: tessel.cluster.ExpiryReport.ArchiveHoldsEntry
-	(*tesselv1.Snapshot)(nil), // 11: tessel.v1.Snapshot
+	(*ExpiryStanding)(nil),    // 8: tessel.cluster.ExpiryStanding
+	nil,                       // 9: tessel.cluster.ExpiryReport.FloorsEntry
+	nil,                       // 10: tessel.cluster.ExpiryReport.HoldsEntry
+	nil,                       // 11: tessel.cluster.ExpiryReport.ArchiveHoldsEntry
+	(*tesselv1.Snapshot)(nil), // 12: tessel.v1.Snapshot
+	(*tesselv1.Expiry)(nil),   // 13: tessel.v1.Expiry
 }
 var file_tessel_cluster_expiry_proto_depIdxs = []int32{
 	1,  // 0: tessel.cluster.Expire.span:type_name -> tessel.cluster.ExpirySpan
 	3,  // 1: tessel.cluster.Expire.beginnings:type_name -> tessel.cluster.Beginning
 	4,  // 2: tessel.cluster.Beginning.tractor_epochs:type_name -> tessel.cluster.EpochEnd
-	11, // 3: tessel.cluster.Beginning.snapshot:type_name -> tessel.v1.Snapshot
+	12, // 3: tessel.cluster.Beginning.snapshot:type_name -> tessel.v1.Snapshot
 	0,  // 4: tessel.cluster.ExpiryRow.keep:type_name -> tessel.cluster.KeepHistory
 	1,  // 5: tessel.cluster.ExpiryRow.floor:type_name -> tessel.cluster.ExpirySpan
 	1,  // 6: tessel.cluster.ExpiryRow.open:type_name -> tessel.cluster.ExpirySpan
-	8,  // 7: tessel.cluster.ExpiryReport.floors:type_name -> tessel.cluster.ExpiryReport.FloorsEntry
-	9,  // 8: tessel.cluster.ExpiryReport.holds:type_name -> tessel.cluster.ExpiryReport.HoldsEntry
-	10, // 9: tessel.cluster.ExpiryReport.archive_holds:type_name -> tessel.cluster.ExpiryReport.ArchiveHoldsEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 7: tessel.cluster.ExpiryReport.floors:type_name -> tessel.cluster.ExpiryReport.FloorsEntry
+	10, // 8: tessel.cluster.ExpiryReport.holds:type_name -> tessel.cluster.ExpiryReport.HoldsEntry
+	11, // 9: tessel.cluster.ExpiryReport.archive_holds:type_name -> tessel.cluster.ExpiryReport.ArchiveHoldsEntry
+	13, // 10: tessel.cluster.ExpiryStanding.expiry:type_name -> tessel.v1.Expiry
+	0,  // 11: tessel.cluster.ExpiryStanding.offer:type_name -> tessel.cluster.KeepHistory
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_expiry_proto_init() }
@@ -743,7 +804,7 @@ func file_tessel_cluster_expiry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_expiry_proto_rawDesc), len(file_tessel_cluster_expiry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

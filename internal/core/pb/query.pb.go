@@ -48,6 +48,7 @@ type Query struct {
 	//	*Query_Timeline
 	//	*Query_Seen
 	//	*Query_Expire
+	//	*Query_ExpiryStanding
 	//	*Query_Parked
 	//	*Query_Run
 	//	*Query_AtWork
@@ -307,6 +308,15 @@ func (x *Query) GetExpire() *Expire {
 	return nil
 }
 
+func (x *Query) GetExpiryStanding() bool {
+	if x != nil {
+		if x, ok := x.Query.(*Query_ExpiryStanding); ok {
+			return x.ExpiryStanding
+		}
+	}
+	return false
+}
+
 func (x *Query) GetParked() *tesselv1.ListParkedRequest {
 	if x != nil {
 		if x, ok := x.Query.(*Query_Parked); ok {
@@ -524,6 +534,10 @@ type Query_Expire struct {
 	Expire *Expire `protobuf:"bytes,174,opt,name=expire,proto3,oneof"`
 }
 
+type Query_ExpiryStanding struct {
+	ExpiryStanding bool `protobuf:"varint,175,opt,name=expiry_standing,json=expiryStanding,proto3,oneof"`
+}
+
 type Query_Parked struct {
 	// Lists this shard only.
 	Parked *tesselv1.ListParkedRequest `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
@@ -595,6 +609,8 @@ func (*Query_Seen) isQuery_Query() {}
 
 func (*Query_Expire) isQuery_Query() {}
 
+func (*Query_ExpiryStanding) isQuery_Query() {}
+
 func (*Query_Parked) isQuery_Query() {}
 
 func (*Query_Run) isQuery_Query() {}
@@ -632,6 +648,7 @@ type Answer struct {
 	//	*Answer_Loss
 	//	*Answer_Timeline
 	//	*Answer_Seen
+	//	*Answer_ExpiryStanding
 	//	*Answer_Parked
 	//	*Answer_Run
 	//	*Answer_AtWork
@@ -885,6 +902,15 @@ func (x *Answer) GetSeen() *Moments {
 	return nil
 }
 
+func (x *Answer) GetExpiryStanding() *ExpiryStanding {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_ExpiryStanding); ok {
+			return x.ExpiryStanding
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetParked() *tesselv1.ParkedPage {
 	if x != nil {
 		if x, ok := x.Answer.(*Answer_Parked); ok {
@@ -1083,6 +1109,10 @@ type Answer_Seen struct {
 	Seen *Moments `protobuf:"bytes,173,opt,name=seen,proto3,oneof"`
 }
 
+type Answer_ExpiryStanding struct {
+	ExpiryStanding *ExpiryStanding `protobuf:"bytes,175,opt,name=expiry_standing,json=expiryStanding,proto3,oneof"`
+}
+
 type Answer_Parked struct {
 	Parked *tesselv1.ParkedPage `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
 }
@@ -1148,6 +1178,8 @@ func (*Answer_Loss) isAnswer_Answer() {}
 func (*Answer_Timeline) isAnswer_Answer() {}
 
 func (*Answer_Seen) isAnswer_Answer() {}
+
+func (*Answer_ExpiryStanding) isAnswer_Answer() {}
 
 func (*Answer_Parked) isAnswer_Answer() {}
 
@@ -3192,7 +3224,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1btessel/cluster/expiry.proto\x1a\x19tessel/cluster/feed.proto\x1a\x19tessel/cluster/jobs.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x1dtessel/cluster/timeline.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\x8c\x0e\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1btessel/cluster/expiry.proto\x1a\x19tessel/cluster/feed.proto\x1a\x19tessel/cluster/jobs.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x1dtessel/cluster/timeline.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\xbe\x0e\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -3216,7 +3248,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04loss\x18\xae\x03 \x01(\v2\x17.tessel.cluster.AskLossB\x04\xf8\xf3(\aH\x00R\x04loss\x12#\n" +
 	"\btimeline\x18\xac\x01 \x01(\bB\x04\xf8\xf3(\aH\x00R\btimeline\x12\x1b\n" +
 	"\x04seen\x18\xad\x01 \x01(\tB\x04\xf8\xf3(\aH\x00R\x04seen\x127\n" +
-	"\x06expire\x18\xae\x01 \x01(\v2\x16.tessel.cluster.ExpireB\x04\xf8\xf3(\aH\x00R\x06expire\x126\n" +
+	"\x06expire\x18\xae\x01 \x01(\v2\x16.tessel.cluster.ExpireB\x04\xf8\xf3(\aH\x00R\x06expire\x120\n" +
+	"\x0fexpiry_standing\x18\xaf\x01 \x01(\bB\x04\xf8\xf3(\aH\x00R\x0eexpiryStanding\x126\n" +
 	"\x06parked\x187 \x01(\v2\x1c.tessel.v1.ListParkedRequestH\x00R\x06parked\x12\x12\n" +
 	"\x03run\x182 \x01(\x06H\x00R\x03run\x124\n" +
 	"\aat_work\x186 \x01(\v2\x19.tessel.cluster.AskAtWorkH\x00R\x06atWork\x12!\n" +
@@ -3234,7 +3267,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\fwithout_data\x18\x9e\x05 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\vwithoutData\x12)\n" +
 	"\rasks_if_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\vasksIfStale\x123\n" +
 	"\x10asks_about_dates\x18\xb3\x03 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\x0easksAboutDatesB\a\n" +
-	"\x05query\"\xac\x0e\n" +
+	"\x05query\"\xfe\x0e\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -3258,7 +3291,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\tused_keys\x18\xca\x01 \x01(\v2\x1f.tessel.cluster.IdempotencyKeysB\x04\xf8\xf3(\x06H\x00R\busedKeys\x12,\n" +
 	"\x04loss\x18\xae\x03 \x01(\v2\x0f.tessel.v1.LossB\x04\xf8\xf3(\aH\x00R\x04loss\x12=\n" +
 	"\btimeline\x18\xac\x01 \x01(\v2\x18.tessel.cluster.TimelineB\x04\xf8\xf3(\aH\x00R\btimeline\x124\n" +
-	"\x04seen\x18\xad\x01 \x01(\v2\x17.tessel.cluster.MomentsB\x04\xf8\xf3(\aH\x00R\x04seen\x12/\n" +
+	"\x04seen\x18\xad\x01 \x01(\v2\x17.tessel.cluster.MomentsB\x04\xf8\xf3(\aH\x00R\x04seen\x12P\n" +
+	"\x0fexpiry_standing\x18\xaf\x01 \x01(\v2\x1e.tessel.cluster.ExpiryStandingB\x04\xf8\xf3(\aH\x00R\x0eexpiryStanding\x12/\n" +
 	"\x06parked\x187 \x01(\v2\x15.tessel.v1.ParkedPageH\x00R\x06parked\x12'\n" +
 	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x12\x19\n" +
 	"\aat_work\x186 \x01(\bH\x00R\x06atWork\x128\n" +
@@ -3531,22 +3565,23 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*tesselv1.Loss)(nil),                   // 48: tessel.v1.Loss
 	(*Timeline)(nil),                        // 49: tessel.cluster.Timeline
 	(*Moments)(nil),                         // 50: tessel.cluster.Moments
-	(*tesselv1.ParkedPage)(nil),             // 51: tessel.v1.ParkedPage
-	(*tesselv1.SiteStatus)(nil),             // 52: tessel.v1.SiteStatus
-	(*tesselv1.SubjectState)(nil),           // 53: tessel.v1.SubjectState
-	(*Validity)(nil),                        // 54: tessel.cluster.Validity
-	(*tesselv1.Receipt)(nil),                // 55: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 56: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 57: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 58: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 59: tessel.v1.Host
-	(*Trial)(nil),                           // 60: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 61: tessel.v1.Form
-	(*KindChanges)(nil),                     // 62: tessel.cluster.KindChanges
-	(*LabelsRow)(nil),                       // 63: tessel.cluster.LabelsRow
-	(*tesselv1.InboxItem)(nil),              // 64: tessel.v1.InboxItem
-	(*KeyRules)(nil),                        // 65: tessel.cluster.KeyRules
-	(*tesselv1.RequestID)(nil),              // 66: tessel.v1.RequestID
+	(*ExpiryStanding)(nil),                  // 51: tessel.cluster.ExpiryStanding
+	(*tesselv1.ParkedPage)(nil),             // 52: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 53: tessel.v1.SiteStatus
+	(*tesselv1.SubjectState)(nil),           // 54: tessel.v1.SubjectState
+	(*Validity)(nil),                        // 55: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 56: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 57: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 58: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 59: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 60: tessel.v1.Host
+	(*Trial)(nil),                           // 61: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 62: tessel.v1.Form
+	(*KindChanges)(nil),                     // 63: tessel.cluster.KindChanges
+	(*LabelsRow)(nil),                       // 64: tessel.cluster.LabelsRow
+	(*tesselv1.InboxItem)(nil),              // 65: tessel.v1.InboxItem
+	(*KeyRules)(nil),                        // 66: tessel.cluster.KeyRules
+	(*tesselv1.RequestID)(nil),              // 67: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	26, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -3593,56 +3628,57 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	48, // 41: tessel.cluster.Answer.loss:type_name -> tessel.v1.Loss
 	49, // 42: tessel.cluster.Answer.timeline:type_name -> tessel.cluster.Timeline
 	50, // 43: tessel.cluster.Answer.seen:type_name -> tessel.cluster.Moments
-	51, // 44: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
-	6,  // 45: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	52, // 46: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	22, // 47: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
-	53, // 48: tessel.cluster.Answer.state:type_name -> tessel.v1.SubjectState
-	54, // 49: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
-	55, // 50: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	39, // 51: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	6,  // 52: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
-	5,  // 53: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	56, // 54: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	57, // 55: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	42, // 56: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	58, // 57: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 58: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	59, // 59: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
-	60, // 60: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	61, // 61: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	62, // 62: tessel.cluster.Image.kind_changes:type_name -> tessel.cluster.KindChanges
-	63, // 63: tessel.cluster.Image.labels:type_name -> tessel.cluster.LabelsRow
-	6,  // 64: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	59, // 65: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	64, // 66: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	6,  // 67: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
-	65, // 68: tessel.cluster.Standing.key_rules:type_name -> tessel.cluster.KeyRules
-	5,  // 69: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 70: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	42, // 71: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 72: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	6,  // 73: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	6,  // 74: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
-	61, // 75: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 76: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 77: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 78: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	25, // 79: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
-	23, // 80: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	66, // 81: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
-	66, // 82: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 83: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	19, // 84: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
-	66, // 85: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	55, // 86: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	29, // 87: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	42, // 88: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	89, // [89:89] is the sub-list for method output_type
-	89, // [89:89] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	51, // 44: tessel.cluster.Answer.expiry_standing:type_name -> tessel.cluster.ExpiryStanding
+	52, // 45: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	6,  // 46: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	53, // 47: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	22, // 48: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
+	54, // 49: tessel.cluster.Answer.state:type_name -> tessel.v1.SubjectState
+	55, // 50: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	56, // 51: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	39, // 52: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	6,  // 53: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
+	5,  // 54: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	57, // 55: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	58, // 56: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	42, // 57: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	59, // 58: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 59: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	60, // 60: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
+	61, // 61: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	62, // 62: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	63, // 63: tessel.cluster.Image.kind_changes:type_name -> tessel.cluster.KindChanges
+	64, // 64: tessel.cluster.Image.labels:type_name -> tessel.cluster.LabelsRow
+	6,  // 65: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	60, // 66: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	65, // 67: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	6,  // 68: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
+	66, // 69: tessel.cluster.Standing.key_rules:type_name -> tessel.cluster.KeyRules
+	5,  // 70: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 71: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	42, // 72: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 73: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	6,  // 74: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
+	6,  // 75: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
+	62, // 76: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 77: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 78: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 79: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	25, // 80: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 81: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	67, // 82: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
+	67, // 83: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 84: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	19, // 85: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
+	67, // 86: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	56, // 87: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	29, // 88: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	42, // 89: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -3680,6 +3716,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Timeline)(nil),
 		(*Query_Seen)(nil),
 		(*Query_Expire)(nil),
+		(*Query_ExpiryStanding)(nil),
 		(*Query_Parked)(nil),
 		(*Query_Run)(nil),
 		(*Query_AtWork)(nil),
@@ -3709,6 +3746,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Loss)(nil),
 		(*Answer_Timeline)(nil),
 		(*Answer_Seen)(nil),
+		(*Answer_ExpiryStanding)(nil),
 		(*Answer_Parked)(nil),
 		(*Answer_Run)(nil),
 		(*Answer_AtWork)(nil),

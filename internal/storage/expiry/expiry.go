@@ -76,7 +76,7 @@ type Keeper struct {
 
 // New returns a keeper that does nothing until it is run.
 func New(cfg Config) *Keeper {
-	cfg.IDMemory = cmp.Or(cfg.IDMemory, 2*limits.RequestMemory)
+	cfg.IDMemory = cmp.Or(cfg.IDMemory, limits.LeastHistory)
 	return &Keeper{Config: cfg, holds: map[uint32]string{}, archiveHolds: map[uint32]string{}}
 }
 
@@ -144,10 +144,10 @@ func (k *Keeper) report() {
 	}
 }
 
-// servers lists those of this site that are heard, by name.
-func (k *Keeper) servers(view *membership.View) []string {
+// serversOf lists those of a site that are heard, by name.
+func serversOf(m *pb.SiteMap, view *membership.View) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(view.Heard)), func(name string) bool {
-		return view.Heard[name].GetClass() != tesselv1.HostClass_SERVER || view.Heard[name].GetSiteId() != k.Map().GetSiteId()
+		return view.Heard[name].GetClass() != tesselv1.HostClass_SERVER || view.Heard[name].GetSiteId() != m.GetSiteId()
 	})
 }
 
@@ -156,7 +156,7 @@ func (k *Keeper) checkNoBackup() error {
 	view, now := k.Roster.View(), k.Clock.Uptime()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.TakesBackup() || slices.ContainsFunc(k.servers(view), func(name string) bool { return view.Heard[name].GetHistoryExpiry().GetTakesBackup() }) {
+	if k.TakesBackup() || slices.ContainsFunc(serversOf(k.Map(), view), func(name string) bool { return view.Heard[name].GetHistoryExpiry().GetTakesBackup() }) {
 		k.backupSeen = now
 	}
 	if k.backupSeen > 0 && now-k.backupSeen < backupLingers {
@@ -173,12 +173,12 @@ func (k *Keeper) period(r *replica.Replica) (time.Duration, error) {
 	}
 	period := time.Duration(shard.PeriodIn(m.GetEra()+shard.FirstEra, r.State().Expiry())) * time.Millisecond
 	if period == 0 {
-		return 0, errors.New("no operator has confirmed the period")
+		return 0, errors.New("no operator has confirmed the period with tessel history expire")
 	}
-	for _, name := range k.servers(view) {
+	for _, name := range serversOf(k.Map(), view) {
 		own := time.Duration(view.Heard[name].GetHistoryExpiry().GetPeriodMs()) * time.Millisecond
 		if own == 0 {
-			return 0, fmt.Errorf("%s has no period in its settings", name)
+			return 0, fmt.Errorf("%s has no keep_history", name)
 		}
 		period = max(period, own)
 	}
@@ -188,7 +188,7 @@ func (k *Keeper) period(r *replica.Replica) (time.Duration, error) {
 // lengthen has the log follow settings that are all longer than the confirmed period, so that to shorten them again needs another confirmation.
 func (k *Keeper) lengthen(ctx context.Context, r *replica.Replica) error {
 	m, view, least := k.Map(), k.Roster.View(), k.Period
-	for _, name := range k.servers(view) {
+	for _, name := range serversOf(k.Map(), view) {
 		least = min(least, time.Duration(view.Heard[name].GetHistoryExpiry().GetPeriodMs())*time.Millisecond)
 	}
 	row := r.State().Expiry()

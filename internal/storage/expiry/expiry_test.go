@@ -74,7 +74,7 @@ func TestNothingExpiresEarly(t *testing.T) {
 		"by one mistyped setting":       {settings: map[string]time.Duration{"yard1": time.Hour, "yard2": time.Hour}, confirmed: time.Hour},
 		"by a mistyped confirmation":    {settings: map[string]time.Duration{"yard2": time.Hour}, confirmed: period},
 		"by settings that were not":     {confirmed: time.Hour},
-		"while a server has no setting": {settings: map[string]time.Duration{"yard3": 0}, confirmed: period, hold: "yard3 has no period"},
+		"while a server has no setting": {settings: map[string]time.Duration{"yard3": 0}, confirmed: period, hold: "yard3 has no keep_history"},
 		"by one clock":                  {confirmed: 4 * period, jumps: []string{"yard1"}},
 		"by every clock":                {confirmed: 4 * period, jumps: []string{"yard1", "yard2", "yard3"}},
 	} {

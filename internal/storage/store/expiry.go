@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
@@ -14,6 +15,14 @@ func (s *Shard) Expiry() *pb.ExpiryRow { return s.state.Load().expiry }
 // NextSpan is shard.NextSpan.
 func (s *Shard) NextSpan(now shard.Now, most shard.SpanLimits) (*pb.ExpirySpan, error) {
 	return read(s, func(r shard.Reader) (*pb.ExpirySpan, error) { return shard.NextSpan(r, now, most) })
+}
+
+// CountDueHistory is shard.CountDueHistory.
+func (s *Shard) CountDueHistory(now shard.Now, periodMS uint64, into *tesselv1.ShardExpiry) error {
+	_, err := read(s, func(r shard.Reader) (struct{}, error) {
+		return struct{}{}, shard.CountDueHistory(r, now, periodMS, into)
+	})
+	return err
 }
 
 // ExpiryHold is shard.ExpiryHold.
