@@ -33,7 +33,7 @@ The first build gained nothing: 259 µs against 255, at 2.7 entries. Counters sh
 Each call then waited for a `Confirm`, the queue behind it went stale, and the destination lost its earned slots. The wait for a grant now counts as two saves.
 
 The verdict's new field was at first not advisory, so a finished site hid every verdict from a tractor of version 6, whose keyed commitments then waited for ever. A record of a roll showed it (`shard.TestAHostOfVersionSixIsGivenTheVerdictOnItsKey`).
-Such a tractor that inherits an early release from a crashed server ignores the proof, and keeps the doubt. If the key is denied, it cannot record that, and the subject must be taken over. That was read, and not tried.
+Such a tractor [could also inherit an early release](bugs/an-old-tractor-inherited-an-early-release.md).
 
 The promise checker took a keyed commitment that was cancelled unasked for a loser only if it had never been released. Seven of thirty seeded days failed on that. It now also allows one release, in the opening entry, if no entry records a grant. That its action never started is checked as before.
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -93,4 +94,20 @@ func TestAHostOfVersionSixIsGivenTheVerdictOnItsKey(t *testing.T) {
 	item := r.inbox(job)[0]
 	require.True(t, item.GetVerdict().Unstarted)
 	require.Empty(t, schema.ForHost(item, 6).Newer(pb.Encode(item)), "its commitment would wait for ever")
+}
+
+func TestATractorOfVersionSixIsNotGivenAReleaseThatAwaitsItsKey(t *testing.T) {
+	r := newRig(t)
+	newer := func(tractor uint32) string {
+		return r.Query(&pb.Query{Query: &pb.Query_Needs{Needs: &pb.GetNeeds{Subject: job, OfVersion: tractor}}}).GetNeeds().GetNewer()
+	}
+	r.ok(r.begin(job, runA, keyed("waits", "j")))
+	require.Empty(t, newer(6))
+
+	r.ok(r.change(job, keyed("c", "k"), st.Release("c")))
+	require.EqualValues(t, 7, schema.Since(protoreflect.FullName(newer(6))), "it could not record a denial")
+	require.Empty(t, newer(7))
+
+	r.ok(r.grant("c"))
+	require.Empty(t, newer(6))
 }

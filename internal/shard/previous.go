@@ -21,6 +21,9 @@ var (
 	newerItem       = schema.Each(schema.ForHost, new(tesselv1.InboxItem))
 )
 
+// provesUnstarted stands for an early release. That has no new field of its own, but an older tractor's rules could not record its denial.
+var provesUnstarted = new(tesselv1.KeyVerdict).ProtoReflect().Descriptor().Fields().ByName("unstarted").FullName()
+
 var newerEntry = schema.Each(schema.ForLog, new(tesselv1.Entry))
 
 func (v *view) newerThan(h *head, tractor uint32) (newer protoreflect.FullName) {
@@ -29,6 +32,9 @@ func (v *view) newerThan(h *head, tractor uint32) (newer protoreflect.FullName) 
 		return newer == ""
 	}
 	v.commitments.unsettled(h, func(row *commitment.Record) bool {
+		if tractor < commitment.ReleasesEarly && commitment.ReleasedEarly(row.Commitment) {
+			return none(provesUnstarted)
+		}
 		return none(newerCommitment.Of(tractor).Newer(pb.Encode(row.Commitment)))
 	})
 	v.timers(h, func(set *tesselv1.SetTimer) bool { return none(newerTimer.Of(tractor).Newer(pb.Encode(set))) })
