@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/gctune"
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour/serving"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
 	"github.com/tessel-freight/tessel/internal/sim/process"
@@ -87,6 +88,7 @@ func (f *serverFlags) serve(cmd *cobra.Command, file string) error {
 	cfg.PeerListen, cfg.Rack, cfg.Shards = cmp.Or(f.peerListen, cfg.PeerListen), f.rack, f.shards
 	cfg.Env, cfg.Log = env.Real(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	go gctune.Tune(cmd.Context())
+	go threads.Follow(cmd.Context())
 	server, err := serving.Start(cfg, plan, f.outside, nil)
 	if err != nil {
 		return err
