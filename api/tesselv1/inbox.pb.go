@@ -546,7 +546,12 @@ type Delivery struct {
 	Command  string `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
 	Data     []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// As in Message.
-	Trace         *Trace `protobuf:"bytes,760,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace *Trace `protobuf:"bytes,760,opt,name=trace,proto3" json:"trace,omitempty"`
+	// As in Message.
+	Question *Question `protobuf:"bytes,6,opt,name=question,proto3" json:"question,omitempty"`
+	Answer   *Answer   `protobuf:"bytes,7,opt,name=answer,proto3" json:"answer,omitempty"`
+	// Set on either if it was parked as a possible repeat. Its sender is not told that it was discarded.
+	MayRepeat     bool `protobuf:"varint,8,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +626,27 @@ func (x *Delivery) GetTrace() *Trace {
 		return x.Trace
 	}
 	return nil
+}
+
+func (x *Delivery) GetQuestion() *Question {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *Delivery) GetAnswer() *Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *Delivery) GetMayRepeat() bool {
+	if x != nil {
+		return x.MayRepeat
+	}
+	return false
 }
 
 // SetTimer is a timer that the subject has not yet handled.
@@ -1388,7 +1414,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/trace.proto\"\x8f\b\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/mail.proto\x1a\x18tessel/v1/question.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/trace.proto\"\x8f\b\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -1428,14 +1454,18 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\aseconds\x18\x05 \x01(\rR\aseconds\x12\x1b\n" +
 	"\tqueued_ms\x18\x06 \x01(\x04R\bqueuedMs\x12\x16\n" +
 	"\x06caller\x18\a \x01(\x06R\x06caller\x121\n" +
-	"\x05trace\x18\xf8\x05 \x01(\v2\x10.tessel.v1.TraceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05trace\"\xb1\x01\n" +
+	"\x05trace\x18\xf8\x05 \x01(\v2\x10.tessel.v1.TraceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05trace\"\xbe\x02\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x121\n" +
-	"\x05trace\x18\xf8\x05 \x01(\v2\x10.tessel.v1.TraceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05trace\"\xea\x01\n" +
+	"\x05trace\x18\xf8\x05 \x01(\v2\x10.tessel.v1.TraceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05trace\x125\n" +
+	"\bquestion\x18\x06 \x01(\v2\x13.tessel.v1.QuestionB\x04\xf8\xf3(\aR\bquestion\x12/\n" +
+	"\x06answer\x18\a \x01(\v2\x11.tessel.v1.AnswerB\x04\xf8\xf3(\aR\x06answer\x12#\n" +
+	"\n" +
+	"may_repeat\x18\b \x01(\bB\x04\xf8\xf3(\aR\tmayRepeat\"\xea\x01\n" +
 	"\bSetTimer\x12&\n" +
 	"\x05timer\x18\x01 \x01(\v2\x10.tessel.v1.TimerR\x05timer\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x17\n" +
@@ -1540,13 +1570,15 @@ var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*RequestID)(nil),             // 18: tessel.v1.RequestID
 	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
 	(*Trace)(nil),                 // 20: tessel.v1.Trace
-	(*Timer)(nil),                 // 21: tessel.v1.Timer
-	(*Uptime)(nil),                // 22: tessel.v1.Uptime
-	(*Release)(nil),               // 23: tessel.v1.Release
-	(*Settlement)(nil),            // 24: tessel.v1.Settlement
-	(*Acceptance)(nil),            // 25: tessel.v1.Acceptance
-	(*OutsideReport)(nil),         // 26: tessel.v1.OutsideReport
-	(*HandOver)(nil),              // 27: tessel.v1.HandOver
+	(*Question)(nil),              // 21: tessel.v1.Question
+	(*Answer)(nil),                // 22: tessel.v1.Answer
+	(*Timer)(nil),                 // 23: tessel.v1.Timer
+	(*Uptime)(nil),                // 24: tessel.v1.Uptime
+	(*Release)(nil),               // 25: tessel.v1.Release
+	(*Settlement)(nil),            // 26: tessel.v1.Settlement
+	(*Acceptance)(nil),            // 27: tessel.v1.Acceptance
+	(*OutsideReport)(nil),         // 28: tessel.v1.OutsideReport
+	(*HandOver)(nil),              // 29: tessel.v1.HandOver
 }
 var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	2,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
@@ -1568,22 +1600,24 @@ var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	19, // 16: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
 	20, // 17: tessel.v1.QueuedRequest.trace:type_name -> tessel.v1.Trace
 	20, // 18: tessel.v1.Delivery.trace:type_name -> tessel.v1.Trace
-	21, // 19: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
-	22, // 20: tessel.v1.SetTimer.undated:type_name -> tessel.v1.Uptime
-	23, // 21: tessel.v1.Report.release:type_name -> tessel.v1.Release
-	24, // 22: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	25, // 23: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
-	26, // 24: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
-	7,  // 25: tessel.v1.Report.checked:type_name -> tessel.v1.Checked
-	19, // 26: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
-	24, // 27: tessel.v1.Checked.ending:type_name -> tessel.v1.Settlement
-	24, // 28: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	27, // 29: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	21, // 19: tessel.v1.Delivery.question:type_name -> tessel.v1.Question
+	22, // 20: tessel.v1.Delivery.answer:type_name -> tessel.v1.Answer
+	23, // 21: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
+	24, // 22: tessel.v1.SetTimer.undated:type_name -> tessel.v1.Uptime
+	25, // 23: tessel.v1.Report.release:type_name -> tessel.v1.Release
+	26, // 24: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
+	27, // 25: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
+	28, // 26: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
+	7,  // 27: tessel.v1.Report.checked:type_name -> tessel.v1.Checked
+	19, // 28: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
+	26, // 29: tessel.v1.Checked.ending:type_name -> tessel.v1.Settlement
+	26, // 30: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	29, // 31: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }
@@ -1594,6 +1628,7 @@ func file_tessel_v1_inbox_proto_init() {
 	file_tessel_v1_commitment_proto_init()
 	file_tessel_v1_journal_proto_init()
 	file_tessel_v1_mail_proto_init()
+	file_tessel_v1_question_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_since_proto_init()
 	file_tessel_v1_trace_proto_init()

@@ -943,7 +943,9 @@ type Cause struct {
 	// For a timer: its name.
 	Timer string `protobuf:"bytes,4,opt,name=timer,proto3" json:"timer,omitempty"`
 	// For a timer that fired on board, and not through the inbox: the position of the entry that set it.
-	SetAt         uint64 `protobuf:"varint,5,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
+	SetAt uint64 `protobuf:"varint,5,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
+	// Set if that is part of a question.
+	Question      *QuestionCause `protobuf:"bytes,6,opt,name=question,proto3" json:"question,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1011,6 +1013,13 @@ func (x *Cause) GetSetAt() uint64 {
 		return x.SetAt
 	}
 	return 0
+}
+
+func (x *Cause) GetQuestion() *QuestionCause {
+	if x != nil {
+		return x.Question
+	}
+	return nil
 }
 
 // Parking records a failed try of a message, a timer or a queued request.
@@ -1082,7 +1091,10 @@ type Message struct {
 	Command string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// That of the step that sent it.
-	Trace         *Trace `protobuf:"bytes,760,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace *Trace `protobuf:"bytes,760,opt,name=trace,proto3" json:"trace,omitempty"`
+	// At most one of these is set.
+	Question      *Question `protobuf:"bytes,4,opt,name=question,proto3" json:"question,omitempty"`
+	Answer        *Answer   `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1157,20 @@ func (x *Message) GetTrace() *Trace {
 	return nil
 }
 
+func (x *Message) GetQuestion() *Question {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *Message) GetAnswer() *Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 // Timer is a command that a subject will send to itself. Setting one replaces
 // the timer of the same name, and one with no due time only cancels it.
 type Timer struct {
@@ -1155,6 +1181,7 @@ type Timer struct {
 	Data    []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// If set, a timer that is due also waits for this.
 	When          *TractorPresence `protobuf:"bytes,5,opt,name=when,proto3" json:"when,omitempty"`
+	Question      *QuestionTimer   `protobuf:"bytes,6,opt,name=question,proto3" json:"question,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,6 +1247,13 @@ func (x *Timer) GetData() []byte {
 func (x *Timer) GetWhen() *TractorPresence {
 	if x != nil {
 		return x.When
+	}
+	return nil
+}
+
+func (x *Timer) GetQuestion() *QuestionTimer {
+	if x != nil {
+		return x.Question
 	}
 	return nil
 }
@@ -1459,7 +1493,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x16tessel/v1/labels.proto\x1a\x14tessel/v1/mail.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/trace.proto\"\x95\t\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x16tessel/v1/labels.proto\x1a\x14tessel/v1/mail.proto\x1a\x18tessel/v1/question.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/trace.proto\"\x95\t\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1532,28 +1566,32 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12,\n" +
-	"\arefusal\x18\x05 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\"\x8d\x01\n" +
+	"\arefusal\x18\x05 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\"\xcd\x01\n" +
 	"\x05Cause\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12#\n" +
 	"\rfrom_position\x18\x03 \x01(\x04R\ffromPosition\x12\x14\n" +
 	"\x05timer\x18\x04 \x01(\tR\x05timer\x12\x1b\n" +
-	"\x06set_at\x18\x05 \x01(\x04B\x04\xf8\xf3(\x05R\x05setAt\"\x8f\x01\n" +
+	"\x06set_at\x18\x05 \x01(\x04B\x04\xf8\xf3(\x05R\x05setAt\x12>\n" +
+	"\bquestion\x18\x06 \x01(\v2\x18.tessel.v1.QuestionCauseB\b\xf8\xf3(\a\x80\xf4(\x01R\bquestion\"\x8f\x01\n" +
 	"\aParking\x12&\n" +
 	"\x05cause\x18\x01 \x01(\v2\x10.tessel.v1.CauseR\x05cause\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.tessel.v1.RequestIDR\arequest\x12,\n" +
-	"\afailure\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"z\n" +
+	"\afailure\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"\xe2\x01\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x121\n" +
-	"\x05trace\x18\xf8\x05 \x01(\v2\x10.tessel.v1.TraceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05trace\"\xa7\x01\n" +
+	"\x05trace\x18\xf8\x05 \x01(\v2\x10.tessel.v1.TraceB\b\xf8\xf3(\a\x80\xf4(\x01R\x05trace\x125\n" +
+	"\bquestion\x18\x04 \x01(\v2\x13.tessel.v1.QuestionB\x04\xf8\xf3(\aR\bquestion\x12/\n" +
+	"\x06answer\x18\x05 \x01(\v2\x11.tessel.v1.AnswerB\x04\xf8\xf3(\aR\x06answer\"\xe3\x01\n" +
 	"\x05Timer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x03due\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03due\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12.\n" +
-	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\"C\n" +
+	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\x12:\n" +
+	"\bquestion\x18\x06 \x01(\v2\x18.tessel.v1.QuestionTimerB\x04\xf8\xf3(\aR\bquestion\"C\n" +
 	"\x0fTractorPresence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06silent\x18\x02 \x01(\bR\x06silent\"\x94\x02\n" +
@@ -1627,6 +1665,10 @@ var file_tessel_v1_journal_proto_goTypes = []any{
 	(*Settlement)(nil),            // 25: tessel.v1.Settlement
 	(*RequestID)(nil),             // 26: tessel.v1.RequestID
 	(*Refusal)(nil),               // 27: tessel.v1.Refusal
+	(*QuestionCause)(nil),         // 28: tessel.v1.QuestionCause
+	(*Question)(nil),              // 29: tessel.v1.Question
+	(*Answer)(nil),                // 30: tessel.v1.Answer
+	(*QuestionTimer)(nil),         // 31: tessel.v1.QuestionTimer
 }
 var file_tessel_v1_journal_proto_depIdxs = []int32{
 	18, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
@@ -1653,18 +1695,22 @@ var file_tessel_v1_journal_proto_depIdxs = []int32{
 	0,  // 21: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
 	26, // 22: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
 	27, // 23: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
-	11, // 24: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
-	26, // 25: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
-	27, // 26: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
-	24, // 27: tessel.v1.Message.trace:type_name -> tessel.v1.Trace
-	18, // 28: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
-	15, // 29: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
-	17, // 30: tessel.v1.Snapshot.provenance:type_name -> tessel.v1.Provenance
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	28, // 24: tessel.v1.Cause.question:type_name -> tessel.v1.QuestionCause
+	11, // 25: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
+	26, // 26: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
+	27, // 27: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
+	24, // 28: tessel.v1.Message.trace:type_name -> tessel.v1.Trace
+	29, // 29: tessel.v1.Message.question:type_name -> tessel.v1.Question
+	30, // 30: tessel.v1.Message.answer:type_name -> tessel.v1.Answer
+	18, // 31: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	15, // 32: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
+	31, // 33: tessel.v1.Timer.question:type_name -> tessel.v1.QuestionTimer
+	17, // 34: tessel.v1.Snapshot.provenance:type_name -> tessel.v1.Provenance
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_journal_proto_init() }
@@ -1675,6 +1721,7 @@ func file_tessel_v1_journal_proto_init() {
 	file_tessel_v1_commitment_proto_init()
 	file_tessel_v1_labels_proto_init()
 	file_tessel_v1_mail_proto_init()
+	file_tessel_v1_question_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_since_proto_init()
 	file_tessel_v1_trace_proto_init()

@@ -534,8 +534,12 @@ type Description struct {
 	DiscardedParked []*Parked `protobuf:"bytes,734,rep,name=discarded_parked,json=discardedParked,proto3" json:"discarded_parked,omitempty"`
 	// How many messages came after it had retired, and were dropped as its kind asks.
 	DroppedMessages uint64 `protobuf:"varint,735,opt,name=dropped_messages,json=droppedMessages,proto3" json:"dropped_messages,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The questions whose answers it waits for, and those that it has yet to answer. The count is of both, and is whole.
+	Asked          []*OpenQuestion `protobuf:"bytes,760,rep,name=asked,proto3" json:"asked,omitempty"`
+	Unanswered     []*OpenQuestion `protobuf:"bytes,761,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
+	QuestionsCount uint32          `protobuf:"varint,762,opt,name=questions_count,json=questionsCount,proto3" json:"questions_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Description) Reset() {
@@ -774,6 +778,27 @@ func (x *Description) GetDiscardedParked() []*Parked {
 func (x *Description) GetDroppedMessages() uint64 {
 	if x != nil {
 		return x.DroppedMessages
+	}
+	return 0
+}
+
+func (x *Description) GetAsked() []*OpenQuestion {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
+func (x *Description) GetUnanswered() []*OpenQuestion {
+	if x != nil {
+		return x.Unanswered
+	}
+	return nil
+}
+
+func (x *Description) GetQuestionsCount() uint32 {
+	if x != nil {
+		return x.QuestionsCount
 	}
 	return 0
 }
@@ -2065,7 +2090,7 @@ var File_tessel_v1_subjects_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
-	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/labels.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/mail.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x17tessel/v1/tractor.proto\"n\n" +
+	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/labels.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/mail.proto\x1a\x16tessel/v1/parked.proto\x1a\x18tessel/v1/question.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x17tessel/v1/tractor.proto\"n\n" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12\x19\n" +
@@ -2099,7 +2124,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"M\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12 \n" +
-	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\x8b\v\n" +
+	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\xbd\f\n" +
 	"\vDescription\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2134,7 +2159,12 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x10refused_messages\x18\xdc\x05 \x03(\v2\x19.tessel.v1.RefusedMessageB\b\xf8\xf3(\a\x80\xf4(\x01R\x0frefusedMessages\x12V\n" +
 	"\x12discarded_messages\x18\xdd\x05 \x03(\v2\x1c.tessel.v1.DiscardedMessagesB\b\xf8\xf3(\a\x80\xf4(\x01R\x11discardedMessages\x12G\n" +
 	"\x10discarded_parked\x18\xde\x05 \x03(\v2\x11.tessel.v1.ParkedB\b\xf8\xf3(\a\x80\xf4(\x01R\x0fdiscardedParked\x124\n" +
-	"\x10dropped_messages\x18\xdf\x05 \x01(\x04B\b\xf8\xf3(\a\x80\xf4(\x01R\x0fdroppedMessages\x1a9\n" +
+	"\x10dropped_messages\x18\xdf\x05 \x01(\x04B\b\xf8\xf3(\a\x80\xf4(\x01R\x0fdroppedMessages\x128\n" +
+	"\x05asked\x18\xf8\x05 \x03(\v2\x17.tessel.v1.OpenQuestionB\b\xf8\xf3(\a\x80\xf4(\x01R\x05asked\x12B\n" +
+	"\n" +
+	"unanswered\x18\xf9\x05 \x03(\v2\x17.tessel.v1.OpenQuestionB\b\xf8\xf3(\a\x80\xf4(\x01R\n" +
+	"unanswered\x122\n" +
+	"\x0fquestions_count\x18\xfa\x05 \x01(\rB\b\xf8\xf3(\a\x80\xf4(\x01R\x0equestionsCount\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"w\n" +
@@ -2341,24 +2371,25 @@ var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*Due)(nil),                          // 34: tessel.v1.Due
 	(*RefusedMessage)(nil),               // 35: tessel.v1.RefusedMessage
 	(*DiscardedMessages)(nil),            // 36: tessel.v1.DiscardedMessages
-	(*timestamppb.Timestamp)(nil),        // 37: google.protobuf.Timestamp
-	(*Snapshot)(nil),                     // 38: tessel.v1.Snapshot
-	(*RejectedStep)(nil),                 // 39: tessel.v1.RejectedStep
-	(CommitmentState)(0),                 // 40: tessel.v1.CommitmentState
-	(*GetStateRequest)(nil),              // 41: tessel.v1.GetStateRequest
-	(*FollowFeedRequest)(nil),            // 42: tessel.v1.FollowFeedRequest
-	(*ListSubjectsRequest)(nil),          // 43: tessel.v1.ListSubjectsRequest
-	(*ListParkedRequest)(nil),            // 44: tessel.v1.ListParkedRequest
-	(*RetryParkedRequest)(nil),           // 45: tessel.v1.RetryParkedRequest
-	(*DiscardParkedRequest)(nil),         // 46: tessel.v1.DiscardParkedRequest
-	(*DiscardMessagesRequest)(nil),       // 47: tessel.v1.DiscardMessagesRequest
-	(*SubjectState)(nil),                 // 48: tessel.v1.SubjectState
-	(*FeedPage)(nil),                     // 49: tessel.v1.FeedPage
-	(*SubjectPage)(nil),                  // 50: tessel.v1.SubjectPage
-	(*ParkedPage)(nil),                   // 51: tessel.v1.ParkedPage
-	(*RetryParkedResponse)(nil),          // 52: tessel.v1.RetryParkedResponse
-	(*DiscardParkedResponse)(nil),        // 53: tessel.v1.DiscardParkedResponse
-	(*DiscardMessagesResponse)(nil),      // 54: tessel.v1.DiscardMessagesResponse
+	(*OpenQuestion)(nil),                 // 37: tessel.v1.OpenQuestion
+	(*timestamppb.Timestamp)(nil),        // 38: google.protobuf.Timestamp
+	(*Snapshot)(nil),                     // 39: tessel.v1.Snapshot
+	(*RejectedStep)(nil),                 // 40: tessel.v1.RejectedStep
+	(CommitmentState)(0),                 // 41: tessel.v1.CommitmentState
+	(*GetStateRequest)(nil),              // 42: tessel.v1.GetStateRequest
+	(*FollowFeedRequest)(nil),            // 43: tessel.v1.FollowFeedRequest
+	(*ListSubjectsRequest)(nil),          // 44: tessel.v1.ListSubjectsRequest
+	(*ListParkedRequest)(nil),            // 45: tessel.v1.ListParkedRequest
+	(*RetryParkedRequest)(nil),           // 46: tessel.v1.RetryParkedRequest
+	(*DiscardParkedRequest)(nil),         // 47: tessel.v1.DiscardParkedRequest
+	(*DiscardMessagesRequest)(nil),       // 48: tessel.v1.DiscardMessagesRequest
+	(*SubjectState)(nil),                 // 49: tessel.v1.SubjectState
+	(*FeedPage)(nil),                     // 50: tessel.v1.FeedPage
+	(*SubjectPage)(nil),                  // 51: tessel.v1.SubjectPage
+	(*ParkedPage)(nil),                   // 52: tessel.v1.ParkedPage
+	(*RetryParkedResponse)(nil),          // 53: tessel.v1.RetryParkedResponse
+	(*DiscardParkedResponse)(nil),        // 54: tessel.v1.DiscardParkedResponse
+	(*DiscardMessagesResponse)(nil),      // 55: tessel.v1.DiscardMessagesResponse
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	23, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
@@ -2379,65 +2410,67 @@ var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	35, // 15: tessel.v1.Description.refused_messages:type_name -> tessel.v1.RefusedMessage
 	36, // 16: tessel.v1.Description.discarded_messages:type_name -> tessel.v1.DiscardedMessages
 	31, // 17: tessel.v1.Description.discarded_parked:type_name -> tessel.v1.Parked
-	37, // 18: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
-	26, // 19: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
-	38, // 20: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
-	26, // 21: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
-	39, // 22: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
-	40, // 23: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
-	37, // 24: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
-	37, // 25: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
-	27, // 26: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
-	40, // 27: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
-	37, // 28: tessel.v1.ResolveCommitmentRequest.report_by:type_name -> google.protobuf.Timestamp
-	27, // 29: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
-	0,  // 30: tessel.v1.ReportCommitmentRequest.outcome:type_name -> tessel.v1.ReportCommitmentRequest.Outcome
-	40, // 31: tessel.v1.ReportCommitmentResponse.state:type_name -> tessel.v1.CommitmentState
-	23, // 32: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
-	1,  // 33: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
-	4,  // 34: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
-	5,  // 35: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
-	41, // 36: tessel.v1.Subjects.GetState:input_type -> tessel.v1.GetStateRequest
-	8,  // 37: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
-	8,  // 38: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	42, // 39: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
-	10, // 40: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	43, // 41: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
-	12, // 42: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	14, // 43: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	15, // 44: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	16, // 45: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	18, // 46: tessel.v1.Subjects.ReportCommitment:input_type -> tessel.v1.ReportCommitmentRequest
-	20, // 47: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
-	44, // 48: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
-	45, // 49: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
-	46, // 50: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
-	47, // 51: tessel.v1.Subjects.DiscardMessages:input_type -> tessel.v1.DiscardMessagesRequest
-	24, // 52: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	2,  // 53: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	24, // 54: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	6,  // 55: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	48, // 56: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
-	9,  // 57: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	9,  // 58: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	49, // 59: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	11, // 60: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	50, // 61: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	13, // 62: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	27, // 63: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	17, // 64: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	17, // 65: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	19, // 66: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
-	21, // 67: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
-	51, // 68: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
-	52, // 69: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
-	53, // 70: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
-	54, // 71: tessel.v1.Subjects.DiscardMessages:output_type -> tessel.v1.DiscardMessagesResponse
-	52, // [52:72] is the sub-list for method output_type
-	32, // [32:52] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	37, // 18: tessel.v1.Description.asked:type_name -> tessel.v1.OpenQuestion
+	37, // 19: tessel.v1.Description.unanswered:type_name -> tessel.v1.OpenQuestion
+	38, // 20: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
+	26, // 21: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
+	39, // 22: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
+	26, // 23: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
+	40, // 24: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
+	41, // 25: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
+	38, // 26: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
+	38, // 27: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
+	27, // 28: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
+	41, // 29: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
+	38, // 30: tessel.v1.ResolveCommitmentRequest.report_by:type_name -> google.protobuf.Timestamp
+	27, // 31: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
+	0,  // 32: tessel.v1.ReportCommitmentRequest.outcome:type_name -> tessel.v1.ReportCommitmentRequest.Outcome
+	41, // 33: tessel.v1.ReportCommitmentResponse.state:type_name -> tessel.v1.CommitmentState
+	23, // 34: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
+	1,  // 35: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
+	4,  // 36: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
+	5,  // 37: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
+	42, // 38: tessel.v1.Subjects.GetState:input_type -> tessel.v1.GetStateRequest
+	8,  // 39: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
+	8,  // 40: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
+	43, // 41: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
+	10, // 42: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	44, // 43: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	12, // 44: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	14, // 45: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	15, // 46: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	16, // 47: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	18, // 48: tessel.v1.Subjects.ReportCommitment:input_type -> tessel.v1.ReportCommitmentRequest
+	20, // 49: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
+	45, // 50: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
+	46, // 51: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
+	47, // 52: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
+	48, // 53: tessel.v1.Subjects.DiscardMessages:input_type -> tessel.v1.DiscardMessagesRequest
+	24, // 54: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	2,  // 55: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	24, // 56: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	6,  // 57: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	49, // 58: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
+	9,  // 59: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	9,  // 60: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	50, // 61: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	11, // 62: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	51, // 63: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	13, // 64: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	27, // 65: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	17, // 66: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	17, // 67: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	19, // 68: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
+	21, // 69: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
+	52, // 70: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	53, // 71: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	54, // 72: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	55, // 73: tessel.v1.Subjects.DiscardMessages:output_type -> tessel.v1.DiscardMessagesResponse
+	54, // [54:74] is the sub-list for method output_type
+	34, // [34:54] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_subjects_proto_init() }
@@ -2453,6 +2486,7 @@ func file_tessel_v1_subjects_proto_init() {
 	file_tessel_v1_listing_proto_init()
 	file_tessel_v1_mail_proto_init()
 	file_tessel_v1_parked_proto_init()
+	file_tessel_v1_question_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_since_proto_init()
 	file_tessel_v1_state_proto_init()

@@ -92,8 +92,13 @@ type SubjectRow struct {
 	StaleThrough uint64 `protobuf:"varint,432,opt,name=stale_through,json=staleThrough,proto3" json:"stale_through,omitempty"`
 	// Its entries up to this position have given way to a beginning.
 	ExpiredThrough uint64 `protobuf:"varint,172,opt,name=expired_through,json=expiredThrough,proto3" json:"expired_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The part of its timers that are open questions.
+	QuestionItems int64 `protobuf:"varint,760,opt,name=question_items,json=questionItems,proto3" json:"question_items,omitempty"`
+	QuestionBytes int64 `protobuf:"varint,761,opt,name=question_bytes,json=questionBytes,proto3" json:"question_bytes,omitempty"`
+	// How many questions and answers it has turned back since it retired.
+	TurnedBack    uint32 `protobuf:"varint,762,opt,name=turned_back,json=turnedBack,proto3" json:"turned_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubjectRow) Reset() {
@@ -402,6 +407,27 @@ func (x *SubjectRow) GetStaleThrough() uint64 {
 func (x *SubjectRow) GetExpiredThrough() uint64 {
 	if x != nil {
 		return x.ExpiredThrough
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetQuestionItems() int64 {
+	if x != nil {
+		return x.QuestionItems
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetQuestionBytes() int64 {
+	if x != nil {
+		return x.QuestionBytes
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetTurnedBack() uint32 {
+	if x != nil {
+		return x.TurnedBack
 	}
 	return 0
 }
@@ -1453,7 +1479,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xbb\v\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xbf\f\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
 	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x15\n" +
@@ -1503,7 +1529,11 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\bforcings\x18\xae\x03 \x01(\x04R\bforcings\x12\"\n" +
 	"\tmarked_at\x18\xaf\x03 \x01(\x04B\x04\xf8\xf3(\x05R\bmarkedAt\x12*\n" +
 	"\rstale_through\x18\xb0\x03 \x01(\x04B\x04\xf8\xf3(\x05R\fstaleThrough\x12.\n" +
-	"\x0fexpired_through\x18\xac\x01 \x01(\x04B\x04\xf8\xf3(\aR\x0eexpiredThroughB\x11\n" +
+	"\x0fexpired_through\x18\xac\x01 \x01(\x04B\x04\xf8\xf3(\aR\x0eexpiredThrough\x12,\n" +
+	"\x0equestion_items\x18\xf8\x05 \x01(\x03B\x04\xf8\xf3(\aR\rquestionItems\x12,\n" +
+	"\x0equestion_bytes\x18\xf9\x05 \x01(\x03B\x04\xf8\xf3(\aR\rquestionBytes\x12&\n" +
+	"\vturned_back\x18\xfa\x05 \x01(\rB\x04\xf8\xf3(\aR\n" +
+	"turnedBackB\x11\n" +
 	"\x0f_exact_snapshot\"\xcb\x01\n" +
 	"\fAbandonedRow\x12\x1a\n" +
 	"\bforcings\x18\x01 \x01(\x04R\bforcings\x12\"\n" +

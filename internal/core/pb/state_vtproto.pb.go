@@ -63,6 +63,9 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 	r.MarkedAt = m.MarkedAt
 	r.StaleThrough = m.StaleThrough
 	r.ExpiredThrough = m.ExpiredThrough
+	r.QuestionItems = m.QuestionItems
+	r.QuestionBytes = m.QuestionBytes
+	r.TurnedBack = m.TurnedBack
 	if rhs := m.Eras; rhs != nil {
 		tmpContainer := make([]*EraStart, len(rhs))
 		for k, v := range rhs {
@@ -443,6 +446,27 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TurnedBack != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnedBack))
+		i--
+		dAtA[i] = 0x2f
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.QuestionBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuestionBytes))
+		i--
+		dAtA[i] = 0x2f
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.QuestionItems != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuestionItems))
+		i--
+		dAtA[i] = 0x2f
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.StaleThrough != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaleThrough))
@@ -1849,6 +1873,15 @@ func (m *SubjectRow) SizeVT() (n int) {
 	if m.StaleThrough != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StaleThrough))
 	}
+	if m.QuestionItems != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuestionItems))
+	}
+	if m.QuestionBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuestionBytes))
+	}
+	if m.TurnedBack != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnedBack))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3132,6 +3165,63 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StaleThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 760:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuestionItems", wireType)
+			}
+			m.QuestionItems = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuestionItems |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 761:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuestionBytes", wireType)
+			}
+			m.QuestionBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuestionBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 762:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnedBack", wireType)
+			}
+			m.TurnedBack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnedBack |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6297,6 +6387,63 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StaleThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 760:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuestionItems", wireType)
+			}
+			m.QuestionItems = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuestionItems |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 761:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuestionBytes", wireType)
+			}
+			m.QuestionBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuestionBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 762:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnedBack", wireType)
+			}
+			m.TurnedBack = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnedBack |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
