@@ -611,7 +611,9 @@ type ImportKeysRequest struct {
 	// Up to 1,000, each as the application chose it or as an outside system sees it: SITE/k/KEY, percent-encoded or not. Those that the runtime made are skipped.
 	Keys []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The site whose name those keys begin with, if they were used at another.
-	FromSite      string `protobuf:"bytes,3,opt,name=from_site,json=fromSite,proto3" json:"from_site,omitempty"`
+	FromSite string `protobuf:"bytes,3,opt,name=from_site,json=fromSite,proto3" json:"from_site,omitempty"`
+	// With these, the site has every key that from_site has used for the actions whose key home this site now is. Those actions wait for that word.
+	Complete      bool `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +667,13 @@ func (x *ImportKeysRequest) GetFromSite() string {
 		return x.FromSite
 	}
 	return ""
+}
+
+func (x *ImportKeysRequest) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 type ImportKeysResponse struct {
@@ -772,11 +781,12 @@ const file_tessel_v1_loss_proto_rawDesc = "" +
 	"\floss_unix_ms\x18\x02 \x01(\x03R\n" +
 	"lossUnixMs\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason:\x04\xf8\xf3(\a\"^\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason:\x04\xf8\xf3(\a\"z\n" +
 	"\x11ImportKeysRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x1b\n" +
-	"\tfrom_site\x18\x03 \x01(\tR\bfromSite:\x04\xf8\xf3(\a\"H\n" +
+	"\tfrom_site\x18\x03 \x01(\tR\bfromSite\x12\x1a\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete:\x04\xf8\xf3(\a\"H\n" +
 	"\x12ImportKeysResponse\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\rR\x04used\x12\x18\n" +
 	"\askipped\x18\x02 \x01(\rR\askipped:\x04\xf8\xf3(\aB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"

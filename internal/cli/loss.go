@@ -122,13 +122,17 @@ func allowUndatedCommand() *cobra.Command {
 
 func importKeysCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "import FILE", Short: "Make keys used for good, so that every later claim of one is denied", Args: cobra.ExactArgs(1),
-		Long: "Make keys used for good, so that every later claim of one is denied. This cannot be undone. With -, they come from standard input.\n\n" + keysFileHelp,
+		Use: "import [FILE]", Short: "Make keys used for good, so that every later claim of one is denied", Args: cobra.MaximumNArgs(1),
+		Long: "Make keys used for good, so that every later claim of one is denied. This cannot be undone. With -, they come from standard input. With --complete, leave FILE out if there are none.\n\n" + keysFileHelp,
 	}
 	req := new(tesselv1.ImportKeysRequest)
 	siteFlag(cmd, &req.Site, "the site that takes them")
 	cmd.Flags().StringVar(&req.FromSite, "from-site", "", "the site whose name they begin with, if that is another")
+	cmd.Flags().BoolVar(&req.Complete, "complete", false, "these are all that --from-site has used for the actions whose key home this site now is, so those may start")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		if len(args) == 0 && !req.Complete {
+			return errors.New("give a file of keys, or - for standard input")
+		}
 		from := req.FromSite
 		if from == "" {
 			status, err := r.site(ctx, req.Site)
@@ -137,9 +141,11 @@ func importKeysCommand() *cobra.Command {
 			}
 			from = status.Site
 		}
-		var err error
-		if req.Keys, err = r.readKeys(ctx, args[0], from); err != nil {
-			return err
+		if len(args) > 0 {
+			var err error
+			if req.Keys, err = r.readKeys(ctx, args[0], from); err != nil {
+				return err
+			}
 		}
 		sum, err := r.importKeys(ctx, req)
 		if err != nil {
@@ -160,6 +166,12 @@ func (r *remote) importKeys(ctx context.Context, all *tesselv1.ImportKeysRequest
 			return nil, fmt.Errorf("%w (after %d keys; it is safe to give them all again)", err, sum.Used+sum.Skipped)
 		}
 		sum.Used, sum.Skipped = sum.Used+page.Used, sum.Skipped+page.Skipped
+	}
+	if all.Complete {
+		last := &tesselv1.ImportKeysRequest{Site: all.Site, FromSite: all.FromSite, Complete: true}
+		if _, err := paging.Call(ctx, r.Timeout, r.client.Admin().ImportKeys, last); err != nil {
+			return nil, err
+		}
 	}
 	return sum, nil
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
-	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
 // A site that has not heard of a home may run its keys too. So a home starts nothing under them until every other site has once accepted it.
@@ -79,18 +78,22 @@ func union[T cmp.Ordered](sorted []T, more iter.Seq[T]) []T {
 func (memory keyMemory) acceptable(foreign map[string]string, view *membership.View, own string) map[string]string {
 	homes := maps.Clone(foreign)
 	maps.DeleteFunc(homes, func(name, home string) bool {
-		concerned := slices.Contains(memory.performed.actions, name) || slices.Contains(memory.performed.systems, kind.System{Name: name}.Place())
+		concerned := slices.Contains(memory.performed.actions, name) || slices.Contains(memory.performed.systems, placeOf(name))
 		return concerned && memory.homes[own][name] != home || view.Disputes(name, home)
 	})
 	return homes
 }
 
-// watchKeyRules wakes compareKeyHomes when the site that a guest visits accepts other homes than before.
+// watchKeyRules wakes compareKeyHomes when the site that a guest visits accepts other homes than before, or tells of other uses.
 func (v *visits) watchKeyRules(ctx context.Context, guest *lifetime) {
-	for known := map[string]string(nil); ; {
+	for known, sum := map[string]string(nil), int64(0); ; {
 		view, changed := guest.roster.Watch()
-		if accepted := view.KeyRules().GetAcceptedHomes(); !maps.Equal(accepted, known) {
-			known = accepted
+		var begun int64
+		for use := range view.KeyUses() {
+			begun += use.Begun
+		}
+		if accepted := view.KeyRules().GetAcceptedHomes(); !maps.Equal(accepted, known) || begun != sum {
+			known, sum = accepted, begun
 			v.heardKeyRules.Ring()
 		}
 		select {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
@@ -156,6 +157,8 @@ func TestSitesThatDisagreeOnAKeyHomeRunNoKeyOutsideIt(t *testing.T) {
 			sites["south"].Kill("south-worker")
 			sites["south"].Start("south-worker")
 			time.Sleep(15 * time.Second)
+			require.Zero(t, b.charges.Load(), "south was free to run keys until it heard of north")
+			require.NoError(t, completeImport(t, sites["north"], "south"))
 			require.EqualValues(t, 1, b.charges.Load())
 		})
 	}
@@ -357,5 +360,93 @@ func TestASiteThatRunsNoSuchActionAcceptsAKeyHome(t *testing.T) {
 		sites["north"].Found().Start("north-worker")
 		b.billIn(t, sites["north"], invoice)
 		require.EqualValues(t, 1, b.charges.Load())
+	})
+}
+
+// moveHome restarts both workers with another key home.
+func moveHome(sites map[string]*nodetest.Site, homes map[string]string, to string) {
+	for name, site := range sites {
+		homes[name] = to
+		site.Kill(name + "-worker")
+		site.Start(name + "-worker")
+	}
+	time.Sleep(4 * time.Second)
+}
+
+func completeImport(t *testing.T, site *nodetest.Site, from string, keys ...string) error {
+	_, err := site.Client().Admin().ImportKeys(t.Context(), &tesselv1.ImportKeysRequest{FromSite: from, Keys: keys, Complete: true})
+	time.Sleep(4 * time.Second)
+	return err
+}
+
+func TestAKeyDoesNotRunAgainAfterItsHomeChanges(t *testing.T) {
+	t.Parallel()
+	for _, first := range []string{"north", tessel.EachSite} {
+		synctest.Test(t, func(t *testing.T) {
+			b, homes := newBilling(), map[string]string{"north": first, "south": first}
+			sites, _ := b.inTwoSites(t, homes)
+			north, south := sites["north"], sites["south"]
+			b.billIn(t, north, invoice)
+			require.Error(t, completeImport(t, south, "north"), "north may still run more")
+
+			moveHome(sites, homes, "south")
+			b.billIn(t, south, invoice)
+			b.billIn(t, south, "second")
+			require.EqualValues(t, 1, b.charges.Load(), "the new home ran a key before it had the old one's")
+			status, err := south.Client().Admin().GetSite(t.Context(), nil)
+			require.NoError(t, err)
+			require.Contains(t, fmt.Sprint(status), "--from-site north --complete")
+
+			require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
+			require.EqualValues(t, 2, b.charges.Load(), "only the second key is new")
+		})
+	}
+}
+
+func TestAHomeThatReturnsWaitsForTheKeysThatWereUsedMeanwhile(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, homes := newBilling(), map[string]string{"north": "north", "south": "north"}
+		sites, _ := b.inTwoSites(t, homes)
+		north, south := sites["north"], sites["south"]
+		moveHome(sites, homes, "south")
+		require.NoError(t, completeImport(t, south, "north"))
+		absent := south.Server(1)
+		south.Kill(absent)
+		moveHome(sites, homes, "north")
+		require.NoError(t, completeImport(t, north, "south"))
+		b.billIn(t, north, invoice)
+		moveHome(sites, homes, "south")
+		south.Start(absent)
+		b.billIn(t, south, invoice)
+		require.EqualValues(t, 1, b.charges.Load(), "the first import passed for the second")
+	})
+}
+
+func TestANewHomeWaitsForTheKeysOfOneThatIsGone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, homes := newBilling(), map[string]string{"north": "north", "south": "north"}
+		sites, _ := b.inTwoSites(t, homes)
+		north, south := sites["north"], sites["south"]
+		b.billIn(t, north, invoice)
+		north.Kill(north.Servers()...)
+
+		adjust := south.Adjust
+		homes["south"], south.Adjust = "south", func(cfg *node.Config) {
+			adjust(cfg)
+			cfg.Others = nil
+			if cfg.DataDir != "" {
+				_ = cfg.Env.FS.Remove(cfg.DataDir + "/key-homes") // As the manual says of a site that is gone.
+			}
+		}
+		all := south.Servers()
+		south.Kill(all...)
+		south.Start(all...)
+		b.billIn(t, south, invoice)
+		b.billIn(t, south, "second")
+		require.EqualValues(t, 1, b.charges.Load(), "the new home ran a key before it had the old one's")
+		require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
+		require.EqualValues(t, 2, b.charges.Load())
 	})
 }

@@ -92,6 +92,9 @@ func (n *lifetime) recallKeyHomes(data *datadir.Folder) (keyMemory, error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return memory, err
 	}
+	if err := n.keyUses.recall(data); err != nil {
+		return memory, err
+	}
 	memory.performed = performed{saved.Actions, saved.Systems}
 	for site, said := range saved.Sites {
 		if len(said.GetHomes()) > 0 {
@@ -120,6 +123,9 @@ func (memory keyMemory) save(data *datadir.Folder) error {
 func (n *lifetime) keyRules(memory keyMemory, said map[string]string) *pb.KeyRules {
 	own, others := n.cfg.Site, n.otherSites()
 	rules := &pb.KeyRules{SeveralSites: len(others) > 0, ForeignHomes: memory.homes.foreignTo(own, said)}
+	rules.UnimportedSites = n.keyUses.unimported(memory.homes[own], own, func(site, name string) bool {
+		return memory.accepted[acceptance{site, name}] || !slices.Contains(others, site)
+	})
 	if rules.SizeVT() == 0 {
 		return nil
 	}
@@ -130,23 +136,34 @@ func (n *lifetime) keyRules(memory keyMemory, said map[string]string) *pb.KeyRul
 // compareKeyHomes keeps a server's announcement of its rules for keys up to date, and its guests', and its file.
 func (n *lifetime) compareKeyHomes(ctx context.Context, memory keyMemory) {
 	n.warnOfHomelessKeys()
+	savedUses := &pb.KeyUses{Uses: n.keyUses.list()}
 	for site, unsaved, warned := n.cfg.Site, false, false; ; {
 		view, changed := n.roster.Watch()
 		said, news := memory.homes.hear(view, site)
 		n.visits.announceKeyHomes(said)
 		news = memory.accepted.hear(n.visits.all(), memory.homes[site], site) || news
 		news = len(n.otherSites()) > 0 && memory.performed.hear(view) || news
+		n.keyUses.hear(view, n.visits.all()) // After the acceptances, so that none is heard without its site's uses.
+		rules, siteMap := n.keyRules(memory, said), n.maps.Map()
+		if rules != nil {
+			rules.AcceptedHomes = memory.acceptable(rules.ForeignHomes, view, site)
+			n.keyUses.noteUsers(view, rules, site, siteMap, n.clock.Now().UnixMilli())
+		}
+		uses := &pb.KeyUses{Uses: n.keyUses.list()}
 		// The folder of a server that only waits for its site must stay fit for a restore.
-		if unsaved = unsaved || news; unsaved && n.maps.Map() != nil {
-			err := memory.save(n.data)
+		if unsaved = unsaved || news || !proto.Equal(uses, savedUses); unsaved && siteMap != nil {
+			err := errors.Join(memory.save(n.data), n.data.Save(keyUsesFile, uses))
 			if unsaved = err != nil; unsaved && !warned {
 				n.cfg.Log.Warn("cannot save the key homes that sites have named", "error", err)
 			}
-			warned = unsaved
+			warned, savedUses = unsaved, uses
 		}
-		rules := n.keyRules(memory, said)
-		if rules != nil && !unsaved {
-			rules.AcceptedHomes = memory.acceptable(rules.ForeignHomes, view, site)
+		if len(uses.Uses) > 0 {
+			rules = cmp.Or(rules, new(pb.KeyRules))
+			rules.Uses = uses.Uses
+		}
+		if rules != nil && unsaved {
+			rules.AcceptedHomes = nil
 		}
 		if !proto.Equal(rules, view.Heard[n.cfg.Name].KeyRules) {
 			n.roster.Announce(func(p *pb.Presence) { p.KeyRules = rules })

@@ -58,6 +58,7 @@ type lifetime struct {
 	dispatcher *dispatch.Dispatcher
 	gateway    *gateway.Gateway
 	visits     visits
+	keyUses    keyUses
 	rescuer    *recovery.Rescuer
 	room       room
 	readiness  readiness

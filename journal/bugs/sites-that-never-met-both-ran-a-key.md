@@ -16,4 +16,4 @@
 
 **Tests that changed.** Where south says `each` from the start, north used to run the key and now waits, so `TestSitesThatDisagreeOnAKeyHomeRunNoKeyOutsideIt` expects no charge. Three tests of remembered homes now agree first, and disagree afterwards.
 
-**What is left.** Keys do not move with a home. A site that accepted a home, and is then restored during a cut with its settings changed to `each`, runs keys of its own, as it was told to. Carrying `key-homes` in backups would narrow that to backups from before the home was named.
+**What is left.** Keys do not move with a home, so [a new one waits for them](a-key-ran-again-at-its-new-home.md). A site that accepted a home, and is then restored during a cut with its settings changed to `each`, runs keys of its own, as it was told to. Carrying `key-homes` in backups would narrow that to backups from before the home was named.

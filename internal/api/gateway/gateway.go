@@ -98,6 +98,8 @@ type Config struct {
 	Visit func(site string) *Site
 	// Others names the sites that Visit finds.
 	Others []string
+	// CompleteImport takes an operator's word that this site has all the keys that another has used. It is nil on a tractor.
+	CompleteImport func(from string) error
 	// Uplink serves a tractor's link, and returns why it ended. It may be nil.
 	Uplink func(context.Context, *uplink.Wire) error
 	// Backup writes a backup of the site. It is nil on a tractor.
@@ -148,7 +150,7 @@ func Start(config Config) (*Gateway, error) {
 		polls:       newPolls(),
 		freezes:     newFreezes(config.Env.Clock),
 		settlements: settle.NewWaits(g.awaiting),
-		home:        &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit, others: config.Others,
+		home:        &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit, others: config.Others, completeImport: config.CompleteImport,
 		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(config.Env.Cores), keys: config.Keys, onBoard: config.OnBoard, log: log,
 	}
 	subjects.crowd.settler, _ = config.Backend.(Settler)

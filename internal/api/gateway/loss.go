@@ -52,7 +52,7 @@ func (a admin) CloseLoss(ctx context.Context, req *tesselv1.CloseLossRequest) (*
 		}
 		parts = written
 	}
-	if err := importKeys(ctx, at, keys); err != nil {
+	if err := importKeys(ctx, at, keys, false); err != nil {
 		return nil, err
 	}
 	if req.StaysOpen {
@@ -81,12 +81,23 @@ func (a admin) ImportKeys(ctx context.Context, req *tesselv1.ImportKeysRequest) 
 	if refused != nil {
 		return nil, refused
 	}
-	keys, skipped, refused := keysByShard(at, cmp.Or(req.FromSite, at.Name), req.Keys)
-	if refused != nil {
+	from := cmp.Or(req.FromSite, at.Name)
+	keys, skipped, refused := keysByShard(at, from, req.Keys)
+	switch {
+	case refused != nil:
 		return nil, refused
+	case req.Complete && from == at.Name:
+		return nil, refusal.New(refusal.Invalid, "complete needs from_site, which is the site that had the keys")
+	case req.Complete && (at.Name != a.home.Name || a.completeImport == nil):
+		return nil, refusal.New(refusal.Invalid, "only a server of %s itself can complete an import", at.Name)
 	}
-	if err := importKeys(ctx, at, keys); err != nil {
+	if err := importKeys(ctx, at, keys, from != at.Name); err != nil {
 		return nil, err
+	}
+	if req.Complete {
+		if err := a.completeImport(from); err != nil {
+			return nil, err
+		}
 	}
 	return &tesselv1.ImportKeysResponse{Used: uint32(len(req.Keys) - skipped), Skipped: uint32(skipped)}, nil
 }
@@ -189,12 +200,12 @@ func keysByShard(at *Site, from string, given []string) (keys [][]string, skippe
 	return keys, skipped, nil
 }
 
-func importKeys(ctx context.Context, at *Site, keys [][]string) error {
+func importKeys(ctx context.Context, at *Site, keys [][]string, usedElsewhere bool) error {
 	_, err := askLoss(ctx, at, func(id uint32) *pb.AskLoss {
 		if len(keys[id]) == 0 {
 			return nil
 		}
-		return &pb.AskLoss{Ruling: &pb.LossRuling{Ruling: &pb.LossRuling_Keys{Keys: &pb.ImportedKeys{Keys: keys[id]}}}}
+		return &pb.AskLoss{Ruling: &pb.LossRuling{Ruling: &pb.LossRuling_Keys{Keys: &pb.ImportedKeys{Keys: keys[id], UsedElsewhere: usedElsewhere}}}}
 	})
 	return err
 }

@@ -24,22 +24,24 @@ import (
 // service is the API behind both protocols. Its errors are refusals.
 type service struct {
 	tesselv1.UnimplementedSubjectsServer
-	home    *Site
-	visit   func(site string) *Site
-	others  []string
-	clock   env.Clock
-	freezes *freezes
-	lanes   lane.Pool
-	load    load
-	feeds   load
-	crowd   *crowd
-	polls   *polls
-	monitor *Monitor
-	backup  TakeBackup
-	keys    *pki.Keys
-	onBoard string
-	log     *slog.Logger
-	running *sync.WaitGroup
+	home   *Site
+	visit  func(site string) *Site
+	others []string
+	// completeImport is as in Config.
+	completeImport func(from string) error
+	clock          env.Clock
+	freezes        *freezes
+	lanes          lane.Pool
+	load           load
+	feeds          load
+	crowd          *crowd
+	polls          *polls
+	monitor        *Monitor
+	backup         TakeBackup
+	keys           *pki.Keys
+	onBoard        string
+	log            *slog.Logger
+	running        *sync.WaitGroup
 	// finishing ends when the gateway takes no more calls, and closing when it drops those that it has.
 	finishing, closing context.Context
 

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -40,6 +41,19 @@ func (v *View) Disputes(name, home string) bool {
 	return false
 }
 
+// KeyUses yields what each of the site's servers knows of who has used keys.
+func (v *View) KeyUses() iter.Seq[*pb.KeyUse] {
+	return func(yield func(*pb.KeyUse) bool) {
+		for _, member := range v.Heard {
+			for _, use := range member.KeyRules.GetUses() {
+				if !yield(use) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // KeyRules joins what the servers say. It never changes, and may be nil.
 func (v *View) KeyRules() *pb.KeyRules {
 	if v.keyRules == nil {
@@ -49,11 +63,15 @@ func (v *View) KeyRules() *pb.KeyRules {
 }
 
 func (v *View) joinKeyRules() *pb.KeyRules {
-	joined := &pb.KeyRules{ForeignHomes: map[string]string{}, AcceptedHomes: map[string]string{}, AwaitedSites: map[string]string{}}
+	joined := &pb.KeyRules{ForeignHomes: map[string]string{}, AcceptedHomes: map[string]string{}, AwaitedSites: map[string]string{}, UnimportedSites: map[string]string{}}
 	for _, member := range v.Heard {
 		joined.SeveralSites = joined.SeveralSites || member.KeyRules.GetSeveralSites()
 		maps.Copy(joined.ForeignHomes, member.KeyRules.GetForeignHomes())
 		maps.Copy(joined.AcceptedHomes, member.KeyRules.GetAcceptedHomes())
+		for name, sites := range member.KeyRules.GetUnimportedSites() {
+			// Servers take each other's uses, so one that still waits may know more.
+			joined.UnimportedSites[name] = max(joined.UnimportedSites[name], sites)
+		}
 		for name, sites := range member.KeyRules.GetAwaitedSites() {
 			// One server's record of the agreement is enough.
 			if known, found := joined.AwaitedSites[name]; !found || sites < known {

@@ -31,7 +31,11 @@ type KeyRules struct {
 	// The homes that other sites name, that this server has saved, and that no host here disputes.
 	AcceptedHomes map[string]string `protobuf:"bytes,3,rep,name=accepted_homes,json=acceptedHomes,proto3" json:"accepted_homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For each name whose home is this site: the sites that have yet to accept that, in words. It is empty once all have.
-	AwaitedSites  map[string]string `protobuf:"bytes,4,rep,name=awaited_sites,json=awaitedSites,proto3" json:"awaited_sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	AwaitedSites map[string]string `protobuf:"bytes,4,rep,name=awaited_sites,json=awaitedSites,proto3" json:"awaited_sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For each name whose home is this site: the sites whose keys under it have yet to be imported, in words.
+	UnimportedSites map[string]string `protobuf:"bytes,5,rep,name=unimported_sites,json=unimportedSites,proto3" json:"unimported_sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// What this server knows of who has used keys. Hosts are not told.
+	Uses          []*KeyUse `protobuf:"bytes,6,rep,name=uses,proto3" json:"uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +98,137 @@ func (x *KeyRules) GetAwaitedSites() map[string]string {
 	return nil
 }
 
+func (x *KeyRules) GetUnimportedSites() map[string]string {
+	if x != nil {
+		return x.UnimportedSites
+	}
+	return nil
+}
+
+func (x *KeyRules) GetUses() []*KeyUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+// KeyUse says that a site may have run chosen keys of one action or system. Of two about the same, each number's greater value counts.
+type KeyUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// The hash of KIND/ACTION, or the place of the system.
+	Place uint64 `protobuf:"fixed64,2,opt,name=place,proto3" json:"place,omitempty"`
+	// It rises each time that the site may begin to run them.
+	Begun int64 `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
+	// What begun was when an operator last said that this server's site has all those keys.
+	Imported      int64 `protobuf:"varint,4,opt,name=imported,proto3" json:"imported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyUse) Reset() {
+	*x = KeyUse{}
+	mi := &file_tessel_cluster_key_rules_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyUse) ProtoMessage() {}
+
+func (x *KeyUse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_key_rules_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyUse.ProtoReflect.Descriptor instead.
+func (*KeyUse) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_key_rules_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyUse) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *KeyUse) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *KeyUse) GetBegun() int64 {
+	if x != nil {
+		return x.Begun
+	}
+	return 0
+}
+
+func (x *KeyUse) GetImported() int64 {
+	if x != nil {
+		return x.Imported
+	}
+	return 0
+}
+
+// KeyUses is what a server remembers of them.
+type KeyUses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uses          []*KeyUse              `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyUses) Reset() {
+	*x = KeyUses{}
+	mi := &file_tessel_cluster_key_rules_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyUses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyUses) ProtoMessage() {}
+
+func (x *KeyUses) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_key_rules_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyUses.ProtoReflect.Descriptor instead.
+func (*KeyUses) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_key_rules_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeyUses) GetUses() []*KeyUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
 // KeyHomes is what a server remembers of the homes that sites have named, its own included.
 type KeyHomes struct {
 	state protoimpl.MessageState   `protogen:"open.v1"`
@@ -107,7 +242,7 @@ type KeyHomes struct {
 
 func (x *KeyHomes) Reset() {
 	*x = KeyHomes{}
-	mi := &file_tessel_cluster_key_rules_proto_msgTypes[1]
+	mi := &file_tessel_cluster_key_rules_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -119,7 +254,7 @@ func (x *KeyHomes) String() string {
 func (*KeyHomes) ProtoMessage() {}
 
 func (x *KeyHomes) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_key_rules_proto_msgTypes[1]
+	mi := &file_tessel_cluster_key_rules_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -132,7 +267,7 @@ func (x *KeyHomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHomes.ProtoReflect.Descriptor instead.
 func (*KeyHomes) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_key_rules_proto_rawDescGZIP(), []int{1}
+	return file_tessel_cluster_key_rules_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeyHomes) GetSites() map[string]*SiteKeyHomes {
@@ -169,7 +304,7 @@ type SiteKeyHomes struct {
 
 func (x *SiteKeyHomes) Reset() {
 	*x = SiteKeyHomes{}
-	mi := &file_tessel_cluster_key_rules_proto_msgTypes[2]
+	mi := &file_tessel_cluster_key_rules_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +316,7 @@ func (x *SiteKeyHomes) String() string {
 func (*SiteKeyHomes) ProtoMessage() {}
 
 func (x *SiteKeyHomes) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_key_rules_proto_msgTypes[2]
+	mi := &file_tessel_cluster_key_rules_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +329,7 @@ func (x *SiteKeyHomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteKeyHomes.ProtoReflect.Descriptor instead.
 func (*SiteKeyHomes) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_key_rules_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_key_rules_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SiteKeyHomes) GetHomes() map[string]string {
@@ -215,12 +350,14 @@ var File_tessel_cluster_key_rules_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_key_rules_proto_rawDesc = "" +
 	"\n" +
-	"\x1etessel/cluster/key_rules.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/since.proto\"\xef\x03\n" +
+	"\x1etessel/cluster/key_rules.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/since.proto\"\xb9\x05\n" +
 	"\bKeyRules\x12#\n" +
 	"\rseveral_sites\x18\x01 \x01(\bR\fseveralSites\x12O\n" +
 	"\rforeign_homes\x18\x02 \x03(\v2*.tessel.cluster.KeyRules.ForeignHomesEntryR\fforeignHomes\x12R\n" +
 	"\x0eaccepted_homes\x18\x03 \x03(\v2+.tessel.cluster.KeyRules.AcceptedHomesEntryR\racceptedHomes\x12O\n" +
-	"\rawaited_sites\x18\x04 \x03(\v2*.tessel.cluster.KeyRules.AwaitedSitesEntryR\fawaitedSites\x1a?\n" +
+	"\rawaited_sites\x18\x04 \x03(\v2*.tessel.cluster.KeyRules.AwaitedSitesEntryR\fawaitedSites\x12X\n" +
+	"\x10unimported_sites\x18\x05 \x03(\v2-.tessel.cluster.KeyRules.UnimportedSitesEntryR\x0funimportedSites\x12*\n" +
+	"\x04uses\x18\x06 \x03(\v2\x16.tessel.cluster.KeyUseR\x04uses\x1a?\n" +
 	"\x11ForeignHomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
@@ -229,7 +366,17 @@ const file_tessel_cluster_key_rules_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
 	"\x11AwaitedSitesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01:\x04\xf8\xf3(\a\"\xd7\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +
+	"\x14UnimportedSitesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01:\x04\xf8\xf3(\a\"j\n" +
+	"\x06KeyUse\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
+	"\x05place\x18\x02 \x01(\x06R\x05place\x12\x14\n" +
+	"\x05begun\x18\x03 \x01(\x03R\x05begun\x12\x1a\n" +
+	"\bimported\x18\x04 \x01(\x03R\bimported:\x04\xf8\xf3(\a\";\n" +
+	"\aKeyUses\x12*\n" +
+	"\x04uses\x18\x01 \x03(\v2\x16.tessel.cluster.KeyUseR\x04uses:\x04\xf8\xf3(\a\"\xd7\x01\n" +
 	"\bKeyHomes\x129\n" +
 	"\x05sites\x18\x01 \x03(\v2#.tessel.cluster.KeyHomes.SitesEntryR\x05sites\x12\x18\n" +
 	"\aactions\x18\x02 \x03(\tR\aactions\x12\x18\n" +
@@ -258,29 +405,35 @@ func file_tessel_cluster_key_rules_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_key_rules_proto_rawDescData
 }
 
-var file_tessel_cluster_key_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tessel_cluster_key_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tessel_cluster_key_rules_proto_goTypes = []any{
 	(*KeyRules)(nil),     // 0: tessel.cluster.KeyRules
-	(*KeyHomes)(nil),     // 1: tessel.cluster.KeyHomes
-	(*SiteKeyHomes)(nil), // 2: tessel.cluster.SiteKeyHomes
-	nil,                  // 3: tessel.cluster.KeyRules.ForeignHomesEntry
-	nil,                  // 4: tessel.cluster.KeyRules.AcceptedHomesEntry
-	nil,                  // 5: tessel.cluster.KeyRules.AwaitedSitesEntry
-	nil,                  // 6: tessel.cluster.KeyHomes.SitesEntry
-	nil,                  // 7: tessel.cluster.SiteKeyHomes.HomesEntry
+	(*KeyUse)(nil),       // 1: tessel.cluster.KeyUse
+	(*KeyUses)(nil),      // 2: tessel.cluster.KeyUses
+	(*KeyHomes)(nil),     // 3: tessel.cluster.KeyHomes
+	(*SiteKeyHomes)(nil), // 4: tessel.cluster.SiteKeyHomes
+	nil,                  // 5: tessel.cluster.KeyRules.ForeignHomesEntry
+	nil,                  // 6: tessel.cluster.KeyRules.AcceptedHomesEntry
+	nil,                  // 7: tessel.cluster.KeyRules.AwaitedSitesEntry
+	nil,                  // 8: tessel.cluster.KeyRules.UnimportedSitesEntry
+	nil,                  // 9: tessel.cluster.KeyHomes.SitesEntry
+	nil,                  // 10: tessel.cluster.SiteKeyHomes.HomesEntry
 }
 var file_tessel_cluster_key_rules_proto_depIdxs = []int32{
-	3, // 0: tessel.cluster.KeyRules.foreign_homes:type_name -> tessel.cluster.KeyRules.ForeignHomesEntry
-	4, // 1: tessel.cluster.KeyRules.accepted_homes:type_name -> tessel.cluster.KeyRules.AcceptedHomesEntry
-	5, // 2: tessel.cluster.KeyRules.awaited_sites:type_name -> tessel.cluster.KeyRules.AwaitedSitesEntry
-	6, // 3: tessel.cluster.KeyHomes.sites:type_name -> tessel.cluster.KeyHomes.SitesEntry
-	7, // 4: tessel.cluster.SiteKeyHomes.homes:type_name -> tessel.cluster.SiteKeyHomes.HomesEntry
-	2, // 5: tessel.cluster.KeyHomes.SitesEntry.value:type_name -> tessel.cluster.SiteKeyHomes
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5,  // 0: tessel.cluster.KeyRules.foreign_homes:type_name -> tessel.cluster.KeyRules.ForeignHomesEntry
+	6,  // 1: tessel.cluster.KeyRules.accepted_homes:type_name -> tessel.cluster.KeyRules.AcceptedHomesEntry
+	7,  // 2: tessel.cluster.KeyRules.awaited_sites:type_name -> tessel.cluster.KeyRules.AwaitedSitesEntry
+	8,  // 3: tessel.cluster.KeyRules.unimported_sites:type_name -> tessel.cluster.KeyRules.UnimportedSitesEntry
+	1,  // 4: tessel.cluster.KeyRules.uses:type_name -> tessel.cluster.KeyUse
+	1,  // 5: tessel.cluster.KeyUses.uses:type_name -> tessel.cluster.KeyUse
+	9,  // 6: tessel.cluster.KeyHomes.sites:type_name -> tessel.cluster.KeyHomes.SitesEntry
+	10, // 7: tessel.cluster.SiteKeyHomes.homes:type_name -> tessel.cluster.SiteKeyHomes.HomesEntry
+	4,  // 8: tessel.cluster.KeyHomes.SitesEntry.value:type_name -> tessel.cluster.SiteKeyHomes
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_key_rules_proto_init() }
@@ -294,7 +447,7 @@ func file_tessel_cluster_key_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_key_rules_proto_rawDesc), len(file_tessel_cluster_key_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -332,8 +332,10 @@ func (x *WriteOff) GetLost() []*tesselv1.LostFiles {
 }
 
 type ImportedKeys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Another site has used them, so a commitment that holds one here and is not released is cancelled.
+	UsedElsewhere bool `protobuf:"varint,2,opt,name=used_elsewhere,json=usedElsewhere,proto3" json:"used_elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +375,13 @@ func (x *ImportedKeys) GetKeys() []string {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ImportedKeys) GetUsedElsewhere() bool {
+	if x != nil {
+		return x.UsedElsewhere
+	}
+	return false
 }
 
 // AskLoss has a shard's leader answer with its own part of a tessel.v1.Loss.
@@ -457,9 +466,10 @@ const file_tessel_cluster_loss_proto_rawDesc = "" +
 	"\x04open\x18\b \x01(\bH\x00R\x04open:\x04\xf8\xf3(\aB\b\n" +
 	"\x06ruling\":\n" +
 	"\bWriteOff\x12(\n" +
-	"\x04lost\x18\x01 \x03(\v2\x14.tessel.v1.LostFilesR\x04lost:\x04\xf8\xf3(\a\"(\n" +
+	"\x04lost\x18\x01 \x03(\v2\x14.tessel.v1.LostFilesR\x04lost:\x04\xf8\xf3(\a\"O\n" +
 	"\fImportedKeys\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keys:\x04\xf8\xf3(\a\"h\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12%\n" +
+	"\x0eused_elsewhere\x18\x02 \x01(\bR\rusedElsewhere:\x04\xf8\xf3(\a\"h\n" +
 	"\aAskLoss\x122\n" +
 	"\x06ruling\x18\x01 \x01(\v2\x1a.tessel.cluster.LossRulingR\x06ruling\x12#\n" +
 	"\rlists_waiting\x18\x02 \x01(\bR\flistsWaiting:\x04\xf8\xf3(\aB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"

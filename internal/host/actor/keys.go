@@ -75,6 +75,9 @@ func (a *Subject) keyIsBarred(c *tesselv1.Commitment, action *kinds.Action) bool
 	if why == "" && rules.GetSeveralSites() && action.System.KeyHome != kind.EachSite {
 		why = whyUnaccepted(rules, action.System.KeyNames(a.Kind.Name(), action.Names[0]))
 	}
+	if why == "" && len(rules.GetUnimportedSites()) > 0 {
+		why = whyUnimported(rules, action.System.KeyNames(a.Kind.Name(), action.Names[0]))
+	}
 	if why != "" {
 		a.noteUnperformed(c, why)
 		a.lookAgainIn(calls.Recheck)
@@ -95,4 +98,14 @@ func whyUnaccepted(rules *pb.KeyRules, names []string) string {
 		return ""
 	}
 	return fmt.Sprintf("no server or worker names this site as the key home of %s, so the other sites have not been asked", strings.Join(names, " or "))
+}
+
+func whyUnimported(rules *pb.KeyRules, names []string) string {
+	for _, name := range names {
+		if sites := rules.UnimportedSites[name]; sites != "" {
+			first, _, _ := strings.Cut(sites, ",")
+			return fmt.Sprintf("this site is now the key home of %s, and %s may have used its keys; list those, and run tessel keys import FILE --from-site %s --complete", name, sites, first)
+		}
+	}
+	return ""
 }

@@ -81,7 +81,7 @@ func (c *outboxRelay) rule(ctx context.Context, ruling *pb.LossRuling) (writtenO
 		return nil, nil
 	}
 	if keys := ruling.GetKeys(); keys != nil {
-		return nil, c.importKeys(ctx, keys.Keys)
+		return nil, c.importKeys(ctx, keys)
 	}
 	if refused := shard.CheckLoss(c.state.Loss(), ruling); refused != nil {
 		return nil, refused

@@ -1,0 +1,186 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
+)
+
+// Keys do not move with their home. So servers remember which sites may have run the keys of each action and system, and a home
+// starts nothing under them until an operator says that it has imported those. A site notes its own use, and that of a home which it accepts.
+//
+// The numbers only rise, and a site's servers take each other's. So one that was away, or has an old or empty disk, undoes nothing.
+
+// keyUsesFile is apart from keyHomesFile, which an operator deletes when a site is gone.
+const keyUsesFile = "key-uses"
+
+// keyUser is a site, and the place of an action or system.
+type keyUser struct {
+	site  string
+	place uint64
+}
+
+func placeOf(name string) uint64 { return kind.System{Name: name}.Place() }
+
+// keyUse is as pb.KeyUse.
+type keyUse struct{ begun, imported int64 }
+
+type keyUses struct {
+	mu    sync.Mutex
+	known map[keyUser]keyUse
+	// running are those that could run keys at the last look.
+	running map[keyUser]bool
+	// awaited has the uses that hold this site's keys back, and says of each whether it has surely ended.
+	awaited map[keyUser]bool
+}
+
+// recall goes on without a damaged file, since the other servers have theirs.
+func (u *keyUses) recall(data *datadir.Folder) error {
+	saved := new(pb.KeyUses)
+	err := data.Load(keyUsesFile, saved)
+	if errors.Is(err, datadir.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	u.known = map[keyUser]keyUse{}
+	for _, use := range saved.Uses {
+		u.take(use)
+	}
+	return err
+}
+
+func (u *keyUses) take(heard *pb.KeyUse) {
+	user := keyUser{heard.Site, heard.Place}
+	known := u.known[user]
+	u.known[user] = keyUse{max(known.begun, heard.Begun), max(known.imported, heard.Imported)}
+}
+
+// hear takes all that this site's servers know, and what the sites that it visits say of themselves.
+func (u *keyUses) hear(view *membership.View, guests []*lifetime) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for use := range view.KeyUses() {
+		u.take(use)
+	}
+	for _, guest := range guests {
+		for use := range guest.roster.View().KeyUses() {
+			if use.Site == guest.cfg.Site {
+				u.take(&pb.KeyUse{Site: use.Site, Place: use.Place, Begun: use.Begun})
+			}
+		}
+	}
+}
+
+// noteUsers notes who may run keys by the rules that this server is about to announce. Hosts of version 6 heeded none.
+func (u *keyUses) noteUsers(view *membership.View, rules *pb.KeyRules, own string, site *pb.SiteMap, nowMS int64) {
+	running, barred := map[keyUser]bool{}, map[uint64]bool{}
+	for name, home := range rules.AcceptedHomes {
+		running[keyUser{home, placeOf(name)}] = true
+	}
+	for name := range rules.ForeignHomes {
+		barred[placeOf(name)] = true
+	}
+	for name, sites := range rules.AwaitedSites {
+		barred[placeOf(name)] = barred[placeOf(name)] || sites != ""
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	upgraded := site != nil && site.Active() < version.Current
+	for _, place := range placesPerformed(view) {
+		if user := (keyUser{own, place}); !barred[place] || upgraded && u.known[user].begun == 0 {
+			running[user] = true
+		}
+	}
+	for user := range running {
+		if use := u.known[user]; !u.running[user] {
+			// The time keeps it rising in a site that has lost its files.
+			u.known[user] = keyUse{max(use.begun+1, nowMS), use.imported}
+		}
+	}
+	u.running = running
+}
+
+func placesPerformed(view *membership.View) (places []uint64) {
+	for _, member := range view.Heard {
+		if !member.Guest {
+			places = slices.AppendSeq(places, maps.Values(member.Targets))
+			for _, action := range member.Actions {
+				places = append(places, placeOf(action))
+			}
+		}
+	}
+	return places
+}
+
+// unimported is pb.KeyRules.UnimportedSites. stopped reports whether a site starts nothing more under a name.
+func (u *keyUses) unimported(homes map[string]string, own string, stopped func(site, name string) bool) map[string]string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	unimported := map[string]string{}
+	u.awaited = map[keyUser]bool{}
+	for name, home := range homes {
+		var sites []string
+		place := placeOf(name)
+		for user, use := range u.known {
+			if home == own && user.place == place && user.site != own && use.begun > use.imported {
+				sites, u.awaited[user] = append(sites, user.site), stopped(user.site, name)
+			}
+		}
+		if slices.Sort(sites); len(sites) > 0 {
+			unimported[name] = strings.Join(sites, ", ")
+		}
+	}
+	return unimported
+}
+
+// list is in a fixed order.
+func (u *keyUses) list() (uses []*pb.KeyUse) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for user, use := range u.known {
+		uses = append(uses, &pb.KeyUse{Site: user.site, Place: user.place, Begun: use.begun, Imported: use.imported})
+	}
+	slices.SortFunc(uses, func(a, b *pb.KeyUse) int { return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Place, b.Place)) })
+	return uses
+}
+
+// complete takes an operator's word that this site has all of another's keys. It is safe to repeat.
+func (u *keyUses) complete(from string) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	var ended []keyUser
+	for user, stopped := range u.awaited {
+		if user.site != from {
+			continue
+		}
+		if !stopped {
+			return refusal.New(refusal.WrongState, "%s has yet to accept this site as the key home, and may use more keys; list them once it has", from)
+		}
+		ended = append(ended, user)
+	}
+	for _, user := range ended {
+		u.known[user] = keyUse{u.known[user].begun, u.known[user].begun}
+	}
+	for user, use := range u.known {
+		if user.site == from && use.imported == use.begun {
+			return nil
+		}
+	}
+	return refusal.New(refusal.WrongState, "this site waits for no keys of %s; first give all hosts of all sites the new key home", from)
+}
+
+// completeImport implements gateway.Config.CompleteImport. If the word is lost before it is saved, the keys only wait for it again.
+func (n *lifetime) completeImport(from string) error {
+	defer n.visits.heardKeyRules.Ring()
+	return n.keyUses.complete(from)
+}
