@@ -32,3 +32,22 @@ These are computed for shards of equal load, and **not measured on separate mach
 
 No server gets more replicas than the fullest had before, since disks set the size of a site. That is what holds 19, 31 and 40 down: with three replicas allowed, 40 had 0.93.
 Replicas heed neither the load nor the present leaders, or each failover would move history. Beyond 24 servers some lead nothing, and only follow.
+
+## Three shards for each founder
+
+On twenty machines the fullest server had 0.41 of its four cores idle, where the mean was 1.10, and a closed loop queued there. No placement mends that with 24 shards: a replica costs far less than 0.6 of leading when the work is commitments.
+A server's failure also doubled one survivor's work.
+
+| Option | Why, or why not |
+| --- | --- |
+| 48 for every site | Three servers pay for it, and 20 still lead two or three. |
+| One for each founder | Even, but a failure doubles one server's work, and a busy subject's shard cannot be balanced. |
+| **Three for each founder, and at least 24** | All lead three and keep nine, which is fewer groups than on a site of three. The founders' list is in every process's settings, so all work out the same number. |
+
+A site that is founded small and grows still needs `shards` set.
+
+## A full server is not slow
+
+The fullest server of a large site has round trips three times those of its neighbours, which have room, so it drained itself. Its shards then made a neighbour the fullest.
+Reports now carry each server's share of its cores and their number. A neighbour has no say on round trips if the server uses two thirds of its cores, has no fewer, and uses under three times the neighbour's share.
+A quota lowers the number of cores, and other processes lower the share, so both are still found. Neither change was timed here: they need separate machines.

@@ -54,7 +54,7 @@ type Config struct {
 	// Room is stricter: no two replicas share one. A Far server keeps replicas, and does nothing else while a near one can.
 	Room string
 	Far  bool
-	// Shards is fixed for the life of the site. Zero means that of the site if it exists, and otherwise DefaultShards.
+	// Shards is fixed for the life of the site. Zero means that of the site if it exists, and otherwise placement.DefaultShards.
 	Shards int
 	// foundShards is nil if Shards was set. Otherwise it holds the site's number, once that is known to differ.
 	foundShards *atomic.Int32
@@ -121,7 +121,7 @@ func (c *Config) loadKeys() (err error) {
 // complete fills in the defaults and checks the result.
 func (c *Config) complete() error {
 	if c.Shards == 0 {
-		c.Shards, c.foundShards = DefaultShards, new(atomic.Int32)
+		c.Shards, c.foundShards = placement.DefaultShards(len(c.Servers)), new(atomic.Int32)
 	}
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if err := errors.Join(subject.CheckLabel("site", c.Site), subject.CheckLabel("name", c.Name)); err != nil {

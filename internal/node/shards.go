@@ -11,10 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
-// DefaultShards is for new sites. It keeps up to 40 servers evenly at work.
-// Twice as many made steps on three servers an eighth slower; see journal/many-shards.md.
-const DefaultShards = 24
-
 // The default has not always been the same. So a process whose settings name no number
 // of shards takes that of its data folder, or else that of the site which it finds.
 

@@ -10,7 +10,7 @@ import (
 // watchSlowness has this server give up its work while it is much slower than its peers.
 func (n *lifetime) watchSlowness() *slowness.Watcher {
 	return slowness.New(slowness.Config{
-		Mesh: n.mesh, Roster: n.roster, Flushes: n.groups.flushes, CPUTime: n.cfg.Env.CPUTime, Log: n.cfg.Log,
+		Mesh: n.mesh, Roster: n.roster, Flushes: n.groups.flushes, CPUTime: n.cfg.Env.CPUTime, Cores: n.cfg.Env.Cores, Log: n.cfg.Log,
 		Changed: func(v slowness.Verdict) { n.upkeep.SetSlowness(reconciler.Slowness(v)) },
 	})
 }

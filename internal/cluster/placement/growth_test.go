@@ -88,3 +88,12 @@ func TestSurvivorsShareWhatOneOfThemWon(t *testing.T) {
 	require.Equal(t, 8, s.settle(t))
 	require.InDelta(t, 1, s.evenness(), 0.001)
 }
+
+func TestEachFounderOfALargeSiteHasTheSameWork(t *testing.T) {
+	require.Equal(t, 24, DefaultShards(Copies))
+	for _, servers := range []int{8, 9, 10, 13, 20, 21, 40} {
+		s := found(servers, DefaultShards(servers)+1)
+		require.Zero(t, s.settle(t), "a new site has nothing to move")
+		assert.Greater(t, s.evenness(), 0.99, "%d servers", servers)
+	}
+}

@@ -4,15 +4,24 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 const (
 	// Up to smallSite servers, each leads so many shards that one more matters little.
 	smallSite = 8
+	// shardsEach is how many shards each founder of a larger site leads.
+	shardsEach = 3
 	// The work of a replica and of leading it, as whole numbers.
 	keepWork, leadWork int = replicaShare * 10, 10
 )
+
+// DefaultShards is the number for a new site. With three for each founder all lead as many, and the work of one that fails is shared out.
+// A small site gets 24, to grow into. Twice as many made steps on three servers an eighth slower; see journal/many-shards.md.
+func DefaultShards(founders int) int {
+	return min(shardsEach*max(founders, smallSite), limits.Shards)
+}
 
 // MostServers is how many servers so many shards can keep evenly at work: a leader for each, and up to three followers on each of the rest.
 func MostServers(shards int) int { return max(shards+(Copies-1)*shards/Copies, smallSite) }

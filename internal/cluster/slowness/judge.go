@@ -52,6 +52,20 @@ type report struct {
 	// Loss is the share of its packets to this server that it repeats, if that matters. UsualLoss is the most on its other links.
 	Loss, UsualLoss float32
 	Load            load
+	// Usage is the neighbour's usual one. Version 6 ends its reports before it.
+	Usage usage
+}
+
+// usage is how much of a period a server used its cores, and how many it has. Zero is unknown.
+type usage struct {
+	CPU   time.Duration
+	Cores uint32
+}
+
+// merelyBusy reports whether a server's own work fills its cores, beside a peer that has no more cores and much the same to do.
+// Its round trips are then slow for no fault of its own, and whoever took all its work would be slower still.
+func (u usage) merelyBusy(peer usage) bool {
+	return u.CPU >= busyCPU && u.Cores >= peer.Cores && u.CPU < worseBy*peer.CPU
 }
 
 // load is how much more work a server could take.
@@ -108,6 +122,7 @@ type spread struct{ shortest, longest time.Duration }
 type scores struct {
 	roundTrips, flushes score
 	load                load
+	usage               usage
 	// lossIn and usualLoss are as it reported them, and lossOut is lossIn for the other direction.
 	lossIn, lossOut, usualLoss float32
 	// age is the periods since the last report.
@@ -118,8 +133,10 @@ type scores struct {
 type judge struct {
 	neighbours map[string]*scores
 	// flush is this server's mean in the last period, or zero. pauses has how late its timers were.
-	flush     time.Duration
-	pauses    history
+	flush  time.Duration
+	pauses history
+	// usage is its highest of the last few periods.
+	usage     usage
 	probation Probation
 	reason    string
 	// shed says that the server has given up its work.
@@ -135,7 +152,7 @@ func (j *judge) hear(from string, r report) {
 		s = new(scores)
 		j.neighbours[from] = s
 	}
-	s.age, s.load = 0, r.Load
+	s.age, s.load, s.usage = 0, r.Load, r.Usage
 	s.roundTrips, s.lossIn, s.usualLoss = r.RoundTrips, r.Loss, r.UsualLoss
 	s.flushes.add(j.flush, r.UsualFlush, slowFlush)
 }
@@ -173,7 +190,12 @@ func (j *judge) finding() string {
 	if j.starved() {
 		enough = starvedPeriods * slowCost
 	}
-	link, slowLink := j.majority(enough, func(s *scores) score { return s.roundTrips })
+	link, slowLink := j.majority(enough, func(s *scores) score {
+		if j.usage.merelyBusy(s.usage) {
+			return score{}
+		}
+		return s.roundTrips
+	})
 	disk, slowDisk := j.majority(slowScore, func(s *scores) score { return s.flushes })
 	switch pause := j.pauses.usual(); {
 	case slowLink && pause >= longPause:
@@ -246,6 +268,9 @@ func (h *history) add(latest time.Duration) {
 }
 
 func (h *history) latest() time.Duration { return h[len(h)-1] }
+
+// recent is the most of the last few periods.
+func (h *history) recent() time.Duration { return slices.Max(h[len(h)-starvedPeriods:]) }
 
 // usual is the upper quartile, so that servers which take turns at being slow excuse each other.
 // It is unknown if the latest time is, and no less than that, so that it keeps up when all turn slow at once.

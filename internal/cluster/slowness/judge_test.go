@@ -33,10 +33,17 @@ func only(slow int, took time.Duration) times {
 	}
 }
 
+// fullBeside has server 0 use nearly all of its cores.
+func fullBeside(others time.Duration) times {
+	return func(server, _ int) time.Duration { return [3]time.Duration{190 * ms, others, others}[server] }
+}
+
 // world is a site of three. It is calm for the periods before 0.
 type world struct {
 	// link is the round trip between two servers, given the third.
 	link, flush, pause, cpu times
+	// quota leaves server 0 one core of the usual four.
+	quota bool
 }
 
 // between makes each link as slow as the slower of its ends.
@@ -65,7 +72,10 @@ func (w world) run(periods int) (time.Duration, string) {
 		for from := 1; from <= 2; from++ {
 			flushes[from].add(at(w.flush, from))
 			roundTripScores[from].add(at(w.link, 3-from), usual.usual(), slowRoundTrip)
-			j.hear(fmt.Sprint(from), report{RoundTrips: roundTripScores[from], UsualFlush: flushes[from].usual(), Load: loadOf(at(w.cpu, from), at(w.pause, from), usual.usual())})
+			j.hear(fmt.Sprint(from), report{RoundTrips: roundTripScores[from], UsualFlush: flushes[from].usual(), Load: loadOf(at(w.cpu, from), at(w.pause, from), usual.usual()), Usage: usage{at(w.cpu, from), 4}})
+		}
+		if j.usage = (usage{at(w.cpu, 0), 4}); w.quota {
+			j.usage.Cores = 1
 		}
 		if j.endPeriod(at(w.flush, 0), at(w.pause, 0), false); j.reason != "" {
 			return time.Duration(p+1) * period, j.reason
@@ -92,6 +102,8 @@ func TestASlowServerIsFoundSoonAndSaysWhy(t *testing.T) {
 		"it waits up to 45ms for a CPU, and round trips to it take 50ms, against 1ms for other servers": {
 			world{link: between(only(0, 50*ms)), pause: only(0, 45*ms)}, 600 * ms,
 		},
+		"round trips to it take 60ms, against 1ms for other servers": {world{link: between(only(0, 60*ms)), cpu: fullBeside(100 * ms), quota: true}, time.Second},
+		"round trips to it take 70ms, against 1ms for other servers": {world{link: between(only(0, 70*ms)), cpu: fullBeside(40 * ms)}, time.Second},
 		"round trips to it take 250ms, against 25ms for other servers": {
 			world{link: func(third, _ int) time.Duration { return [3]time.Duration{25 * ms, 250 * ms, 250 * ms}[third] }}, time.Second,
 		},
@@ -126,6 +138,7 @@ func TestAServerThatIsNoSlowerThanItsPeersIsLeftAlone(t *testing.T) {
 		"a short pause every second": {link: between(sometimes(1, 5)), flush: sometimes(1, 5)},
 		"all pause in turn":          {link: between(inTurns), flush: inTurns},
 		"a peer has no CPU to spare": {link: between(only(0, 90*ms)), cpu: only(1, 150*ms)},
+		"its own work fills it":      {link: between(only(0, 90*ms)), pause: only(0, 45*ms), cpu: fullBeside(100 * ms)},
 		"its peers wait for CPUs":    {link: between(only(0, 90*ms)), pause: all},
 		"its peers are behind too":   {link: func(third, _ int) time.Duration { return [3]time.Duration{40 * ms, 900 * ms, 900 * ms}[third] }},
 		"its peers are busy":         {link: func(third, _ int) time.Duration { return [3]time.Duration{25 * ms, 100 * ms, 100 * ms}[third] }},

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -30,8 +31,9 @@ type Config struct {
 	Roster *membership.Roster
 	// Flushes counts the log's flushes, and adds up their times.
 	Flushes func() (uint64, time.Duration)
-	// CPUTime is as in env.Env, and may be nil.
+	// CPUTime and Cores are as in env.Env, and may be nil.
 	CPUTime func() time.Duration
+	Cores   env.Cores
 	// Changed is told each new verdict.
 	Changed func(Verdict)
 	Log     *slog.Logger
@@ -161,6 +163,9 @@ func (w *Watcher) send(to string, m message) {
 
 func (w *Watcher) receive(from string, frame []byte) {
 	var m message
+	if missing := binary.Size(m) - len(frame); missing == binary.Size(usage{}) {
+		frame = append(slices.Clip(frame), make([]byte, missing)...)
+	}
 	if _, err := binary.Decode(frame, binary.LittleEndian, &m); err != nil {
 		return
 	}
@@ -215,7 +220,11 @@ func (w *Watcher) endPeriod(flush, pause time.Duration) Verdict {
 	if w.CPUTime != nil {
 		now := w.CPUTime()
 		w.cpu.add(max(now-w.cpuTime, 1))
-		w.cpuTime = now
+		w.cpuTime, w.judge.usage.CPU = now, w.cpu.recent()
+	}
+	if w.Cores != nil {
+		cores, _ := w.Cores()
+		w.judge.usage.Cores = uint32(cores)
 	}
 	w.working = w.working || len(view.Heard[self].Leads) > 0 || time.Since(w.began) >= warmUp && view.Heard[self].Recovered && !view.Heard[self].Behind
 	w.judge.endPeriod(flush, pause, !w.working)
@@ -225,7 +234,7 @@ func (w *Watcher) endPeriod(flush, pause time.Duration) Verdict {
 			n.score.addRoundTrips(took, usual)
 			w.send(name, message{Kind: kindReport, Report: report{
 				RoundTrips: n.score, UsualFlush: w.flushes.usual(), Loss: n.losses.ifLossy(), UsualLoss: w.usualLoss(name),
-				Load: loadOf(w.cpu.usual(), w.judge.pauses.usual(), usual.longest),
+				Load: loadOf(w.cpu.usual(), w.judge.pauses.usual(), usual.longest), Usage: usage{w.cpu.usual(), w.judge.usage.Cores},
 			}})
 		}
 	}
