@@ -1,4 +1,4 @@
-/* A virtual machine is rolled back with its memory (internal/cluster/transport/{tally,uptime}.go, internal/raft/multiraft/rollback.go).
+/* A virtual machine is rolled back with its memory (internal/cluster/transport/{tally,uptime,vouch}.go, internal/raft/multiraft/rollback.go).
  *
  * Server 0 is the one. It keeps its lifetime, so it runs the restart rule only if it finds out. A rollback breaks its links, and each
  * begins again with a hello. The restart rule is one step here: restart.pml has its parts. */
@@ -7,7 +7,7 @@
 #define ELECTIONS 3
 #endif
 #ifndef RESTARTS
-#define RESTARTS 0	/* of the other servers, which then remember nothing of server 0: with any, a saved entry can be lost */
+#define RESTARTS 0	/* of the other servers, which then remember nothing of server 0 */
 #endif
 
 #include "bugs.h"
@@ -26,6 +26,7 @@ Server server[4];	/* the last is the snapshot */
 
 bit snapped, rolledBack;
 bit unaware;	/* server 0 was rolled back, and has not restarted since */
+bit fresh;	/* server 0 has had no link since it restarted */
 bit linked[4];	/* with server 0 */
 bit knowsUptime[3], heardSince[4];	/* a server has had server 0's uptime, and a frame from after the snapshot */
 byte elections, restarts, written;
@@ -74,7 +75,7 @@ inline wentBack() {
 		cut(server[0], n)
 	:: else
 	fi;
-	unaware = 0; server[0].role = WAITING; server[0].led = 0; linked[1] = 0; linked[2] = 0
+	unaware = 0; fresh = 1; server[0].role = WAITING; server[0].led = 0; linked[1] = 0; linked[2] = 0
 }
 
 proctype Alone(byte r) {
@@ -90,7 +91,8 @@ end:	do
 	:: d_step { r != 0 && !linked[r] ->
 		if
 		:: unaware && (heardSince[r] || knowsUptime[r] && !BUG_FRAMES_ONLY) -> wentBack()
-		:: else -> linked[r] = 1; knowsUptime[r] = !rolledBack
+		:: !knowsUptime[r] && !heardSince[r] && !fresh && !linked[3 - r] && !BUG_STRANGER_VOUCHES -> wentBack()
+		:: else -> linked[r] = 1; fresh = 0; knowsUptime[r] = !rolledBack
 		fi }
 
 	:: d_step { me.role == WAITING && (r == 0 -> linked[1] && linked[2] : linked[r]) ->
@@ -99,7 +101,7 @@ end:	do
 		heardSince[r] = heardSince[r] || snapped && !rolledBack }
 
 	:: d_step { r == 0 && !snapped -> snapped = 1; copy(server[3], server[0]) }
-	:: d_step { r == 0 && snapped && !rolledBack -> rolledBack = 1; unaware = 1; linked[1] = 0; linked[2] = 0; copy(server[0], server[3]) }
+	:: d_step { r == 0 && snapped && !rolledBack -> rolledBack = 1; unaware = 1; fresh = 0; linked[1] = 0; linked[2] = 0; copy(server[0], server[3]) }
 	/* A machine whose clock stood still looks the same, though it forgot nothing. */
 	:: d_step { r == 0 && !snapped && !rolledBack -> snapped = 1; rolledBack = 1; wentBack() }
 	od

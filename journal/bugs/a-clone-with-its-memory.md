@@ -1,6 +1,6 @@
 # A clone of a machine with its memory
 
-**Found** by a model's reading of the code. It was not shown on a real machine, and it is only narrowed.
+**Found** by a model's reading of the code. It was not shown on a real machine.
 
 A virtual machine that is cloned or rolled back with its memory keeps its boot id, its files' inodes and the kernel's copy of its hardware id. A server that is restarted in the clone therefore vouches that the original has stopped,
 which spares a successor the wait for the original's lease and calls. Nothing that a process can read on that machine tells the two apart.
@@ -28,7 +28,9 @@ They outlast its restart, and Raft takes them for the saved ones (`BUG_KEEPS_OWN
 
 **Cost.** Ten bytes a second on each link. A machine that is paused with its clock stopped restarts its server. A shard's sole survivor is exempt, since it would then wait for an operator: `node.TestServersThatWereFrozenThroughTheirAbandonmentAcknowledgeNothingThatIsLost` showed two abandoned servers doing that to it. A failover takes no longer: the check is one comparison in a hello.
 
-**Left.** A server that has restarted remembers nothing of the process. `transport.TestAServerThatWentBackIsNoticedByOneThatHasRestarted` is expected to fail, and so is the model with `RESTARTS=1`. These failed:
+## Servers that have restarted
+
+Such a server remembers nothing of the process. `transport.TestAServerThatWentBackIsNoticedByOneThatHasRestarted` shows it, and so does the model with `BUG_STRANGER_VOUCHES`. These were tried first:
 
 | Attempt | Why |
 | --- | --- |
@@ -47,6 +49,21 @@ No hello can avoid the second, since these two runs look the same to `a` and `c`
 2. At that moment `a` has its snapshot taken, and `c` loses power. `a` and `b` save steps for a second. `b` dies, `a` is rolled back, and `c` boots with the right time.
 
 `a` has the same memory in both, and `c` the same disk and clocks. So it would not help for `c` to keep stamps on its disk, though that would catch a restart with no reboot.
-This shows that the rollback cannot be noticed then, and not that steps must be lost: `b`'s log still differs. To compare the contents of entries when a restarted replica answers is untried.
+This shows that the rollback cannot be noticed then, and not that steps must be lost: `b`'s log still differs.
+
+I then worked through a remedy with no restart, on paper: the unvouched server only steps down and drops its own uncommitted tail, as comparing the entries' contents would also have it do.
+That is not enough. Let `c` restart and get `b`'s answer, let `a` and `b` then save a step, and let `b` die and `a` go back. `c` takes its floor from that early answer and from `a`, and the two elect a leader without the step.
+Only `a`'s own wait for `b` prevents that, which is the restart rule.
+
+So I brought the restart back, with a ping and its echo as the proof that a link lives, and 500 ms for a server that knows the process to link again. Two tests showed what that one memory is for.
+In `node.TestAGapIsTimedByTheReplicaThatStaysUp` the survivor's stopwatch was lost with its process. In `node.TestOldDisksListenForAServerThatTheyNeverKnew` it linked too late, and three old disks went on without its step.
+
+**Fix.** The process lives on and links at once, and only its replicas and witnesses begin again: `Engine.Rejoin` steps down, drops the tail and runs the restart rule in place.
+It comes before any link to a server that does not know this lifetime, unless a link to another gives an echo. The usual restart therefore waits one round trip, where the first attempt took 703 ms. The model holds with two restarts.
+
+**What random faults found.** One storm of 300 with such rejoins stopped a shard. "Nobody has counted its copy" is untrue with witnesses: the leader had told them that a quorum had an entry, dropped it, and the follower's disk was then emptied.
+A real rollback's restart had the same fault. A leader now keeps what it has noted, and 1,000 storms pass.
+
+## Left
 
 A hypervisor that moves the guest's uptime on makes a rollback look just like a freeze. A server that is restarted in a clone still vouches for the original: its machine shows just what a restart in place does. Never to vouch would cost every restart a lease.

@@ -33,6 +33,8 @@ type link struct {
 	// stamped says that its heartbeats carry uptimes. began is this process's at its hello.
 	stamped bool
 	began   time.Duration
+	// echoed is the latest ping that has come back.
+	echoed atomic.Uint64
 
 	// What the reader tells the detector.
 	received *atomic.Bool // bytes arrived since the last tick
@@ -206,6 +208,10 @@ func (m *Mesh) deliver(l *link, f frame) error {
 			}
 		})
 		m.news.Ring()
+	case kindPing:
+		l.out.push(frame{kind: kindEcho, body: f.body})
+	case kindEcho:
+		l.noteEcho(f.body)
 	case kindLoss:
 		m.update(l, m.raiseGeneration)
 		m.news.Ring()

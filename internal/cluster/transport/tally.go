@@ -12,6 +12,7 @@ import (
 // A virtual machine that is rolled back or cloned with its memory keeps its boot id, and has forgotten what it promised.
 // So a server tells another, with each new link, how many of that lifetime's frames it has had. One that has sent fewer has gone back.
 // A server that was away since the snapshot has had no more frames, and goes by the clocks (uptime.go).
+// One that has restarted has neither (vouch.go).
 
 // ErrWentBack says that this lifetime must end. A new one may follow.
 var ErrWentBack = errors.New("this process has forgotten what it sent, or its clock has lost time, so its machine may have been rolled back or cloned with its memory")
@@ -72,5 +73,6 @@ func (m *Mesh) checkTally(h *hello) error {
 	if m.wentBack.Load() {
 		return fmt.Errorf("%w: %w", errRefused, ErrWentBack)
 	}
+	m.checkVouched(h)
 	return nil
 }

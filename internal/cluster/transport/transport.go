@@ -45,6 +45,8 @@ type Config struct {
 	CheckOlder func(status []byte) error
 	// WentBack, if set, is given ErrWentBack once. It must not block.
 	WentBack func(error)
+	// Unvouched, if set, comes before a link for which nothing rules out that this process has gone back. The link waits for it.
+	Unvouched func()
 	// Survivor, if set, says that this server alone holds some shard, so that a clock is too little reason to restart it. It must not block.
 	Survivor func() bool
 	// Name is unique among the live processes of the site.
@@ -82,6 +84,7 @@ type Mesh struct {
 	news       syncx.Bell // wakes the goroutine that calls the watchers
 	warnings   warnings
 	wentBack   atomic.Bool
+	pings      atomic.Uint64
 	dueBeats   []dueBeat // only for the goroutine that detects
 
 	mu           sync.RWMutex

@@ -2,10 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
-
-	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // A rollback takes a machine's uptime back with its memory, while that of a frozen or cut-off process runs on. So servers stamp
@@ -17,8 +14,6 @@ const (
 	// A clock may lose lostTimeSlack, and one part in driftShare. That is twice what NTP lets two clocks drift apart.
 	lostTimeSlack = 250 * time.Millisecond
 	driftShare    = 500
-	// linkProof is long enough for a link that is dead to be dropped.
-	linkProof = 2 * SilenceLimit
 )
 
 // stamp is a peer's uptime, and this process's when that came.
@@ -43,29 +38,7 @@ func (m *Mesh) noteStamp(l *link, body []byte) {
 // lostTime reports whether this process's uptime is behind what a hello says that it must be. It may wait.
 func (m *Mesh) lostTime(h *hello) bool {
 	least := h.Stamp + h.StampAge - h.StampAge/driftShare - lostTimeSlack
-	return h.Stamp != 0 && h.came < least && (m.cfg.Survivor == nil || !m.cfg.Survivor()) && !m.keepsLinkFrom(h.Stamp)
-}
-
-// keepsLinkFrom reports whether a link to a server has lasted from an uptime until now, which none does through a rollback.
-// Otherwise one server whose clock leaps would restart all the rest.
-func (m *Mesh) keepsLinkFrom(uptime time.Duration) bool {
-	m.mu.RLock()
-	var old []*link
-	for _, p := range m.peers {
-		if l := p.link; l != nil && l.stamped && l.began <= uptime {
-			old = append(old, l)
-		}
-	}
-	until := m.awake + linkProof
-	m.mu.RUnlock()
-	for len(old) > 0 && syncx.Sleep(m.ctx, tick) {
-		m.mu.RLock()
-		old = slices.DeleteFunc(old, func(l *link) bool { return l.ctx.Err() != nil })
-		proved := m.awake >= until
-		m.mu.RUnlock()
-		if proved {
-			break
-		}
-	}
-	return len(old) > 0
+	// Without the last, one server whose clock leaps would restart all the rest.
+	return h.Stamp != 0 && h.came < least && (m.cfg.Survivor == nil || !m.cfg.Survivor()) &&
+		!m.keepsLink(func(p *peer) bool { return p.link.stamped && p.link.began <= h.Stamp })
 }

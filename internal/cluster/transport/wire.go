@@ -22,6 +22,8 @@ const (
 	kindLoss    // frames were dropped at this point
 	kindPiece   // part of a large data frame, between whose pieces other frames may come
 	kindLastPiece
+	kindPing // asks for a kindEcho with its body, on a link that has stamps
+	kindEcho
 )
 
 // The bits of a heartbeat's channel byte. Each holds until the next heartbeat.

@@ -85,7 +85,9 @@ func (g *Group) startCopy(to NodeID, term uint64) {
 			if status == raft.SnapshotFailure {
 				p.copyFrom, p.copyUrgent = 0, false
 			}
-			g.raft().ReportSnapshot(uint64(to), status)
+			if g.node != nil {
+				g.raft().ReportSnapshot(uint64(to), status)
+			}
 		})
 	})
 }
@@ -267,6 +269,9 @@ func (g *Group) takeCopy(s *source) error {
 		return err
 	}
 	g.post(func() {
+		if g.node == nil { // It has rejoined, and will be offered another.
+			return
+		}
 		// Raft ignores a former leader. What that one had committed is in the log of every later one, short of a forced recovery.
 		from, term := s.peer, s.term
 		if now := g.leadership; now.Term > term && now.Term-term < termLeap/2 && now.Leader != g.self {

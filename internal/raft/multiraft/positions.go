@@ -252,6 +252,7 @@ func (g *Group) note(newest tail) report {
 	note := report{term: g.leadership.Term, tail: newest}
 	if index := g.onQuorum(); index > 0 {
 		note.end = point{g.leadership.Term, index}
+		g.noted = later(g.noted, note.end)
 		for m := range g.inForce {
 			if m.index <= index {
 				note.view = m

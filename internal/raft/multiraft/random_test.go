@@ -44,6 +44,8 @@ type storm struct {
 	lost      map[GroupID]duties
 	resumes   []func()
 	readers   sync.WaitGroup
+	// rejoins has servers take themselves for rolled back now and then.
+	rejoins bool
 }
 
 func (s *storm) any() NodeID { return s.servers[s.random.IntN(len(s.servers))] }
@@ -116,6 +118,10 @@ func (s *storm) fault(id NodeID) {
 	n, other := s.node(id), s.any()
 	if n == nil {
 		s.start(id)
+		return
+	}
+	if s.rejoins && s.random.IntN(4) == 0 {
+		s.readers.Go(func() { _ = n.engine.Rejoin() }) // Its disk may be stalled, and it may crash.
 		return
 	}
 	switch s.random.IntN(14) {

@@ -1,6 +1,10 @@
 package multiraft
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // Disown stops every group for good, and drops the entries that this run appended as leader and never committed.
 //
@@ -24,10 +28,50 @@ func (e *Engine) Disown() error {
 	return e.Flush()
 }
 
+// Rejoin is for a machine that may have been rolled back, though nothing shows it. Each replica drops what Disown would, and goes by
+// the restart rule, and so does each witness. The process lives on, since its memory may be all that can time an outage.
+// The few voters that Force left are exempt, or they would wait for an operator.
+func (e *Engine) Rejoin() error {
+	dropped := false
+	err := e.call(func() error {
+		e.boot = rand.Uint64()
+		clear(e.refreshed)
+		for _, g := range e.ordered {
+			if len(g.view.voters) >= minVoters {
+				end := g.log.end()
+				g.rejoin()
+				dropped = dropped || g.log.end() != end
+			}
+		}
+		return nil
+	})
+	if err != nil || !dropped {
+		return err
+	}
+	return e.Flush() // A crash must not bring them back.
+}
+
+func (g *Group) rejoin() {
+	if g.node != nil {
+		g.logger.Info("no server that knows this process is left; asking again")
+		g.raiseTerm(g.node.BasicStatus().GetTerm() + 1)
+		g.handleReady()
+		g.leaveRaft()
+		must(g.dropOwnTail())
+		if g.unflushed = nil; g.log.end().before(g.flushed) {
+			g.flushed = g.log.end()
+		}
+		g.afterFlush(nil)
+	}
+	g.beginRestart()
+	g.publish()
+}
+
 func (g *Group) dropOwnTail() error {
 	l, store := g.log, g.engine.store
 	keep := l.lastIndex()
-	for keep > max(l.commit, l.base.index) && l.termAt(keep) == g.ledTerm {
+	// Witnesses would wait for what they were told of. A follower has that too, so it is from before any rollback.
+	for keep > max(l.commit, l.base.index) && l.termAt(keep) == g.ledTerm && g.noted.before(point{g.ledTerm, keep}) {
 		keep--
 	}
 	switch keep {

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -38,4 +40,39 @@ func TestServersThatAllTakeThemselvesToHaveGoneBackLoseNothing(t *testing.T) {
 			cl.converge()
 		}
 	})
+}
+
+func TestALeaderThatRejoinsKeepsOnlyWhatItCommitted(t *testing.T) {
+	simulate(t, options{}, func(cl *cluster) {
+		cl.write(0, 3, 0)
+		leader := cl.leader(0)
+		saved, others := cl.values(leader.id), except([]NodeID{a, b, c}, leader.id)
+		cl.isolate(leader.id)
+		leader.propose(0, "since the rollback")
+		time.Sleep(pollInterval)
+		cl.crash(others...)
+		require.NoError(cl.t, leader.engine.Rejoin())
+		require.ElementsMatch(cl.t, others, cl.status(leader.id).WaitingFor)
+		cl.heal()
+		cl.start(others...)
+		cl.converge()
+		requireAll(cl.t, cl.values(leader.id), saved)
+		require.NotContains(cl.t, cl.values(leader.id), "since the rollback")
+	})
+}
+
+func TestServersThatRejoinAmidRandomFaultsLoseNothing(t *testing.T) {
+	for _, seed := range []uint64{0, 1, 2, 3, 215} { // In the last, a leader must keep what it has noted.
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			o := [...]options{{}, witnessed}[seed%2]
+			o.groups, o.budget, o.seed = 1, 8<<10<<(seed%3*3), seed
+			simulate(t, o, func(cl *cluster) {
+				s := storm{cluster: cl, servers: cl.runningIDs(), random: rand.New(rand.NewPCG(seed, 4)), backups: map[NodeID][]image{}, rejoins: true}
+				s.run()
+				s.converge()
+				s.readers.Wait()
+			})
+		})
+	}
 }
