@@ -63,6 +63,8 @@ type Call[A any] struct {
 	System string
 	// Token is what the outside system reports with. It is empty unless the action was declared [ActionType.ReportsWithin] when it started.
 	Token string
+	// Trace is that of the request which led to the commitment, or nil. [Post] and [Transport] pass it on, unless they are given a header traceparent.
+	Trace *Trace
 }
 
 // Accepted is returned for an action that is declared [ActionType.ReportsWithin], once the outside system has taken the work on, and has the call's Token.
@@ -140,7 +142,10 @@ type boundPerformer[A any] struct {
 
 func (b boundPerformer[A]) call(c *Commitment) (Call[A], error) {
 	owed, err := b.decode(c)
-	return Call[A]{Owed: owed, Subject: c.Subject, IdempotencyKey: c.IdempotencyKey, Epoch: c.Release.GetEpoch(), Token: commitment.TokenOf(c), System: b.performer.System}, err
+	return Call[A]{
+		Owed: owed, Subject: c.Subject, IdempotencyKey: c.IdempotencyKey, Epoch: c.Release.GetEpoch(), Token: commitment.TokenOf(c),
+		System: b.performer.System, Trace: c.Promise.GetTrace().CloneVT(),
+	}, err
 }
 
 func (b boundPerformer[A]) Do(ctx context.Context, c *Commitment) kind.Result {
@@ -148,7 +153,7 @@ func (b boundPerformer[A]) Do(ctx context.Context, c *Commitment) kind.Result {
 	if err != nil {
 		return kind.Result{Ending: kind.NotSent, Reason: refusal.Clip(err.Error()), Unreadable: true}
 	}
-	doing := &callContext{Context: ctx, once: c.Promise.GetRepeat() == tesselv1.Repeat_NEVER}
+	doing := &callContext{Context: withTrace(ctx, c), once: c.Promise.GetRepeat() == tesselv1.Repeat_NEVER}
 	defer doing.end(context.Canceled)
 	answer, err := b.performer.Do(doing, call)
 	doing.end(context.Canceled) // Only then is it known what was sent.
@@ -175,7 +180,7 @@ func (b boundPerformer[A]) Check(ctx context.Context, c *Commitment) kind.Result
 	if err != nil {
 		return classify(nil, err)
 	}
-	result := classify(b.performer.Check(ctx, call))
+	result := classify(b.performer.Check(withTrace(ctx, c), call))
 	if result.Ending == kind.NotSent {
 		// It is the question that was not sent, not the action.
 		result.Ending = kind.Unknown

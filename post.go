@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/trace"
 	"github.com/tessel-freight/tessel/internal/host/sender"
 )
 
@@ -52,6 +53,9 @@ func Post[A any](ctx context.Context, call Call[A], address string, options *Pos
 	request := sender.Request{
 		IdempotencyKey: call.IdempotencyKey, Subject: call.Subject, Commitment: call.ID, Epoch: call.Epoch,
 		Destination: call.Destination, Token: call.Token, Body: options.Body,
+	}
+	if !namesTrace(options.Header) {
+		request.Trace = trace.Clean(call.Trace)
 	}
 	if request.Body == nil {
 		var err error

@@ -46,7 +46,9 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 			}
 		},
 	})
-	response, err := t.base.RoundTrip(request.WithContext(traced))
+	request = request.WithContext(traced)
+	request.Header = headerWithTrace(request)
+	response, err := t.base.RoundTrip(request)
 	if err != nil {
 		switch cancel(); {
 		case tries > 1 && !counted(ctx):

@@ -11,9 +11,10 @@ import (
 type Option func(*settings)
 
 type settings struct {
-	dial       func(ctx context.Context, address string) (net.Conn, error)
-	observe    func(Attempt)
-	credential string
+	dial        func(ctx context.Context, address string) (net.Conn, error)
+	observe     func(Attempt)
+	injectTrace func(context.Context, *tesselv1.Trace)
+	credential  string
 	// apiToken and apiCertificate are paths, as credential is.
 	apiToken, apiCertificate string
 	givenOnly                bool

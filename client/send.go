@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/api/settle"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/trace"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
@@ -76,7 +77,7 @@ func (k *call) Prefetch(depth int) {
 func (c *Client) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
 	answer := make(chan *tesselv1.Receipt, 1)
 	deadline, _ := ctx.Deadline()
-	k := c.start(req, deadline, ctx.Err(), func(receipt *tesselv1.Receipt) { answer <- receipt })
+	k := c.start(req, c.traceOf(ctx, req), deadline, ctx.Err(), func(receipt *tesselv1.Receipt) { answer <- receipt })
 	var receipt *tesselv1.Receipt
 	select {
 	case receipt = <-answer:
@@ -98,16 +99,16 @@ func (c *Client) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1
 // done is called once. It may send again, but must not block. If the client
 // itself refuses the request, done is called before SendAsync returns.
 func (c *Client) SendAsync(req *tesselv1.SendRequest, deadline time.Time, done func(*tesselv1.Receipt)) {
-	c.start(req, deadline, nil, done)
+	c.start(req, trace.Clean(req.GetTrace()), deadline, nil, done)
 }
 
 // start admits and dispatches a call, unless its caller has stopped waiting already.
-func (c *Client) start(req *tesselv1.SendRequest, deadline time.Time, stopped error, done func(*tesselv1.Receipt)) *call {
+func (c *Client) start(req *tesselv1.SendRequest, traced *tesselv1.Trace, deadline time.Time, stopped error, done func(*tesselv1.Receipt)) *call {
 	if deadline.IsZero() {
 		deadline = time.Now().Add(defaultTimeout + limits.RoundTrip(len(req.GetData())) + settle.Bound(req))
 	}
 	k := &call{original: req, deadline: deadline, done: done, mayHaveRun: req.GetRetry()}
-	k.body, k.to, k.named = encode(c.unsure.dated(req)), destinationOf(req.GetSubject()), req.GetRequestId() != "" || req.GetSequence() != 0
+	k.body, k.to, k.named = encode(c.unsure.dated(req), traced), destinationOf(req.GetSubject()), req.GetRequestId() != "" || req.GetSequence() != 0
 	k.beginAwaiting()
 	if refused := c.admit(k, stopped); refused != nil {
 		c.mu.Lock()
@@ -125,12 +126,12 @@ func (c *Client) start(req *tesselv1.SendRequest, deadline time.Time, stopped er
 }
 
 // encode copies the fields that are the same in every attempt.
-func encode(req *tesselv1.SendRequest) []byte {
+func encode(req *tesselv1.SendRequest, traced *tesselv1.Trace) []byte {
 	fixed := tesselv1.SendRequest{
 		Subject: req.GetSubject(), Command: req.GetCommand(), Data: req.GetData(),
 		RequestId: req.GetRequestId(), Sequence: req.GetSequence(), QueueSeconds: req.GetQueueSeconds(),
 		Retry:           req.GetRetry() || lane.EraOf(req.GetRequestId()) != 0, // Such a name is from an earlier receipt.
-		FirstSentUnixMs: req.GetFirstSentUnixMs(), DatedByClient: req.GetDatedByClient(),
+		FirstSentUnixMs: req.GetFirstSentUnixMs(), DatedByClient: req.GetDatedByClient(), Trace: traced,
 	}
 	body, _ := fixed.MarshalVT() // It cannot fail.
 	return body

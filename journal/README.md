@@ -92,6 +92,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 
 ## Commitments and actions
 
+- [Traces](traces.md): where a caller's trace context is saved, and what that costs.
 - [The commitment protocol](commitment-protocol.md): releases, outcomes and doubt.
 - [Which system a call went to](which-system.md): who may close a key or be sent a repeat, and for how long.
 - [Whose a chosen key is](key-homes.md): one site's, or each site's own.

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/core/trace"
 	"github.com/tessel-freight/tessel/internal/routing/dispatch"
 	"github.com/tessel-freight/tessel/internal/routing/route"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -129,6 +130,7 @@ func (n *lifetime) deliver(outboxItems *pb.OutboxItems, done func(*pb.Result)) {
 	}
 	if via != n {
 		done = via.untilClosed(n.labelMoments(outboxItems, via, shard, done))
+		outboxItems = trace.FitMessages(outboxItems, via.roster.Format())
 	}
 	via.router.Submit(shard, &pb.Command{Command: &pb.Command_Deliver{Deliver: outboxItems}}, done)
 }

@@ -124,7 +124,8 @@ func (m *Machine) takeMessages(q queue, front *pb.OutboxItems) (count int, full 
 		} else if lacks {
 			item, message := m.spare.posted.Message()
 			message.From, message.Position, message.Index = q.from, outboxItem.Position, outboxItem.Index
-			message.Command, message.Data = outboxItem.GetMessage().Command, outboxItem.GetMessage().Data
+			sent := outboxItem.GetMessage()
+			message.Command, message.Data, message.Trace = sent.Command, sent.Data, sent.Trace
 			mayRepeat := to.mayRepeat(front, outboxItem)
 			if echo := m.recovery.echoOfOutboxItem(outboxItem).Join(m.recovery.echoOfLoss(outboxItem)).Join(m.recovery.echoOfDelivery(q, front, outboxItem)); mayRepeat || outboxItem.LostSinceUnixMs != 0 || !m.endsOnArrival(h, outboxItem, echo) {
 				item.EchoMs, item.EchoUntilUnixMs = echo.Fields()

@@ -158,6 +158,9 @@ func post(query string) func(context.Context, tessel.Call[string]) ([]byte, erro
 			return nil, err
 		}
 		request.Close, request.Header = true, http.Header{"Idempotency-Key": {c.IdempotencyKey}, "Tessel-Token": {c.Token}}
+		for _, name := range c.Trace.Keys() {
+			request.Header.Set(name, c.Trace.Get(name))
+		}
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			return nil, err

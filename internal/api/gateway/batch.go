@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/core/trace"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
@@ -59,6 +60,9 @@ func (s *service) submit(from *caller, sent *tesselv1.SendBatch) {
 		b.start(requests)
 	}
 	for i, req := range sent.Requests {
+		if req.Trace != nil {
+			req.Trace = trace.Clean(req.Trace)
+		}
 		sizes[i], req.Caller = int32(req.SizeVT()), from.digest
 		to, refused := s.admit(req, cmp.Or(outlived(req), behind), int64(sizes[i]), &from.inFlight)
 		if refused == nil && req.AwaitSettlementMs > 0 {

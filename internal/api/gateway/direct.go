@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/trace"
 )
 
 // direct takes calls from the generated routes to a service, with no encoding in between.
@@ -42,6 +44,7 @@ func (d direct) Invoke(ctx context.Context, method string, in, out any, _ ...grp
 	if send, ok := req.(*tesselv1.SendRequest); ok {
 		// A header, since version 6 refuses a field that it does not know.
 		send.DatedByClient = send.DatedByClient || r.Header.Get("Tessel-Dated-By-Client") != ""
+		send.Trace = cmp.Or(send.Trace, trace.FromHeaders(r.Header["Traceparent"], r.Header["Tracestate"]))
 		if err := d.subjects.takeIdempotencyKey(ctx, r, send); err != nil {
 			return err
 		}

@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
+
+	"google.golang.org/grpc/metadata"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
@@ -11,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
+	"github.com/tessel-freight/tessel/internal/core/trace"
 )
 
 // Send runs one request.
@@ -22,6 +26,7 @@ func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 	req.AwaitSettlementMs = settle.Within(req, deadline)
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout+limits.RoundTrip(len(req.Data))+settle.Bound(req))
 	defer cancel()
+	req.Trace = cmp.Or(req.Trace, traceIn(ctx))
 	named := req.RequestId != ""
 	req.Retry = req.Retry || lane.IsNew(req) // Only a client's stream brings such a name for the first time.
 	answer := make(chan *tesselv1.Receipt, 1)
@@ -44,6 +49,15 @@ func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 		return nil, apiwire.Failure{Receipt: receipt}
 	}
 	return receipt, nil
+}
+
+// traceIn returns the trace in a gRPC call's metadata, or nil.
+func traceIn(ctx context.Context) *tesselv1.Trace {
+	parents := metadata.ValueFromIncomingContext(ctx, tesselv1.TraceparentHeader)
+	if parents == nil {
+		return nil
+	}
+	return trace.FromHeaders(parents, metadata.ValueFromIncomingContext(ctx, tesselv1.TracestateHeader))
 }
 
 // caller is a stream, or a call with one request.

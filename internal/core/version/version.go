@@ -73,6 +73,8 @@ const (
 	SavesVerdicts = 7
 	// NotesOrigins is that a data folder can tell that it is a copy, and a site that it is behind its backup.
 	NotesOrigins = 7
+	// CarriesTraces is that entries, messages and promises have their callers' traces.
+	CarriesTraces = 7
 	// Expires is that a segment has the time of its seal, and old history can give way to beginnings.
 	Expires = 7
 )

@@ -165,7 +165,7 @@ func (a *Subject) decideRequest(r *Request, place *permit.Place) {
 	f := a.draftStep(r)
 	f.request = r
 	place.SetComputing(true)
-	asked := decide.Request{ID: r.send.RequestId, Sequence: r.send.Sequence, Digest: r.digest, Command: r.send.Command, Data: r.send.Data, FirstSentUnixMS: r.send.FirstSentUnixMs}
+	asked := decide.Request{ID: r.send.RequestId, Sequence: r.send.Sequence, Digest: r.digest, Command: r.send.Command, Data: r.send.Data, FirstSentUnixMS: r.send.FirstSentUnixMs, Trace: r.send.Trace}
 	postponed := a.draft.Request(asked)
 	if postponed != nil {
 		*f = InFlight{}

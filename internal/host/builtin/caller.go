@@ -94,7 +94,7 @@ func (c *caller) request(owed *tesselv1.Commitment, body []byte) sender.Request 
 	return sender.Request{
 		IdempotencyKey: owed.IdempotencyKey, QuoteKey: cmp.Or(owed.KeySpelling, c.target.spelling()) == quotedKey,
 		Subject: owed.Subject, Commitment: owed.Id, Epoch: owed.Release.GetEpoch(),
-		Destination: owed.Promise.GetDestination(), Token: commitment.TokenOf(owed), Body: body,
+		Destination: owed.Promise.GetDestination(), Token: commitment.TokenOf(owed), Trace: owed.Promise.GetTrace(), Body: body,
 	}
 }
 

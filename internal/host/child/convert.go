@@ -24,8 +24,15 @@ func owedOf(c *tesselv1.Commitment) *owed {
 			ID: c.Id, Action: p.Action, Data: string(p.Data), Key: p.Key, Destination: p.Destination, After: p.After,
 			Deadline: millisecondsOf(p.Deadline), NotBefore: millisecondsOf(p.EarliestStart), NotAfter: millisecondsOf(p.LatestStart),
 		},
-		Version: p.Version, Subject: c.Subject, IdempotencyKey: c.IdempotencyKey, Epoch: c.Release.GetEpoch(), Token: commitment.TokenOf(c),
+		Version: p.Version, Subject: c.Subject, IdempotencyKey: c.IdempotencyKey, Epoch: c.Release.GetEpoch(), Token: commitment.TokenOf(c), Trace: traceOf(p.Trace),
 	}
+}
+
+func traceOf(t *tesselv1.Trace) *traceContext {
+	if t == nil {
+		return nil
+	}
+	return &traceContext{t.Traceparent, t.Tracestate}
 }
 
 func outcomeOf(c *tesselv1.Commitment) *outcome {

@@ -123,12 +123,18 @@ type promise struct {
 
 type owed struct {
 	promise
-	Version        uint32   `json:"version"`
-	Subject        string   `json:"subject"`
-	IdempotencyKey string   `json:"idempotencyKey"`
-	Epoch          uint64   `json:"epoch"`
-	Token          string   `json:"token,omitempty"`
-	Outcome        *outcome `json:"outcome,omitempty"`
+	Version        uint32        `json:"version"`
+	Subject        string        `json:"subject"`
+	IdempotencyKey string        `json:"idempotencyKey"`
+	Epoch          uint64        `json:"epoch"`
+	Token          string        `json:"token,omitempty"`
+	Trace          *traceContext `json:"trace,omitempty"`
+	Outcome        *outcome      `json:"outcome,omitempty"`
+}
+
+type traceContext struct {
+	Traceparent string `json:"traceparent"`
+	Tracestate  string `json:"tracestate,omitempty"`
 }
 
 type outcome struct {

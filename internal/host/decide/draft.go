@@ -112,6 +112,8 @@ type making struct {
 	lastRulings []*tesselv1.OvertakenRuling
 	// wasParked says that the step tries an item again.
 	wasParked bool
+	// trace is as in follow.
+	trace *tesselv1.Trace
 	// first is the first handler that the step came to.
 	first Handler
 

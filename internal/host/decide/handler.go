@@ -22,11 +22,14 @@ type Request struct {
 	Data     []byte
 	// FirstSentUnixMS is as in pb.Step.
 	FirstSentUnixMS int64
+	// Trace may be nil.
+	Trace *tesselv1.Trace
 }
 
 // Request decides a request. If there is no room for its step now, it says why, and the draft must not be sealed.
 func (d *Draft) Request(r Request) (postponed *tesselv1.Refusal) {
 	handled := d.record(r)
+	d.follow(r.Trace)
 	d.step.save.FirstSentUnixMs = r.FirstSentUnixMS
 	d.in = kind.Input{Command: r.Command, Data: r.Data}
 	handled.Refusal, _ = d.handle()
@@ -56,6 +59,7 @@ func (d *Draft) record(r Request) *tesselv1.Handled {
 // notify makes a change to a commitment, and tells the subject that it is settled or else overdue.
 // If the handler fails the change stands, and says so. The shard then asks for it to run again.
 func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) {
+	d.followCommitment(before)
 	if change.GetSettle() != nil && !before.OverduePutOff && d.view.owed.terms.followers == 0 && d.host.IgnoresOutcome(before.Promise.GetAction()) {
 		d.echo(shard.EchoOf(d.settleUnseen(before, change), change))
 		return
@@ -169,6 +173,9 @@ func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 	if err := d.apply(); err != nil {
 		d.view.spoiled = true
 		return nil, false, fmt.Errorf("the decision could not be applied: %w", err)
+	}
+	if d.step.Entry.Trace != nil {
+		d.passTraceOn(&d.out)
 	}
 	d.add(&d.out)
 	return nil, false, nil

@@ -28,8 +28,10 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	d.wasParked = item.ParkedId != 0
 	switch item := item.Item.(type) {
 	case *tesselv1.InboxItem_Request:
+		d.follow(item.Request.Trace)
 		d.queued(item.Request, answeredAt, discard)
 	case *tesselv1.InboxItem_Message:
+		d.follow(item.Message.Trace)
 		d.delivered(item.Message, discard)
 	case *tesselv1.InboxItem_Timer:
 		d.timerFired(item.Timer, discard)

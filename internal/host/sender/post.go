@@ -24,6 +24,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
@@ -140,6 +141,8 @@ type Request struct {
 	// Destination and Token may be empty.
 	Destination, Token string
 	Epoch              uint64
+	// Trace is nil, or has passed trace.Clean.
+	Trace *tesselv1.Trace
 	// QuoteKey writes the key as the IETF's draft has it.
 	QuoteKey bool
 	Body     []byte
@@ -223,6 +226,11 @@ func (e *Endpoint) appendHead(to []byte, r *Request) []byte {
 	}
 	if r.Token != "" {
 		to = append(append(to, "\r\nTessel-Token: "...), r.Token...)
+	}
+	if r.Trace != nil {
+		if to = append(append(to, "\r\nTraceparent: "...), r.Trace.Traceparent...); r.Trace.Tracestate != "" {
+			to = append(append(to, "\r\nTracestate: "...), r.Trace.Tracestate...)
+		}
 	}
 	switch {
 	case e.typed:

@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/core/trace"
 )
 
 // queueTime is how long a request waits to be saved in an inbox.
@@ -71,6 +72,7 @@ func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrive
 		Expires: timestamppb.New(d.Clock.Now().Add(time.Duration(seconds) * time.Second)),
 		Seconds: seconds,
 		Caller:  req.Caller,
+		Trace:   trace.ToStore(req.Trace, d.Roster.Format()),
 	}}}}
 	post.Item.Refusable, post.FirstSentUnixMs = req.QueueSeconds == 0, req.FirstSentUnixMs
 	result, err := d.Shards.Command(ctx, shard, &pb.Command{Command: &pb.Command_Post{Post: post}})

@@ -43,6 +43,12 @@ export interface Outcome<A> extends Owed<A> {
   answer: string;
 }
 
+/** A W3C trace context, as OpenTelemetry's `propagation.extract` takes it. */
+export interface Trace {
+  traceparent: string;
+  tracestate?: string;
+}
+
 /** What `do` and `check` are given. */
 export interface Call<A> extends Owed<A> {
   subject: string;
@@ -54,6 +60,8 @@ export interface Call<A> extends Owed<A> {
   system?: string;
   /** What the outside system reports with, if the action has `reportsWithinMs`. */
   token?: string;
+  /** That of the request which led to the commitment. `post` passes it on, unless it is given a header traceparent. */
+  trace?: Trace;
   /** Aborts when the host stops waiting. */
   signal: AbortSignal;
   /** Throws NotSent unless the action may still start. A `do` that first connects or waits should call it just before it sends. */

@@ -76,9 +76,11 @@ const forgotten = ['superseded', 'needs_date'];
 export class Client {
   readonly #servers: Servers;
   readonly #unsure = new Unsure();
+  readonly #injectTrace: ClientOptions['injectTrace'];
 
   constructor(options: ClientOptions = {}) {
     this.#servers = new Servers(options);
+    this.#injectTrace = options.injectTrace;
   }
 
   /** Runs a command. It throws a Refusal if the request did not run or its handler refused it, and OutcomeUnknown if it may have run. */
@@ -97,7 +99,7 @@ export class Client {
         first_sent_unix_ms: again.firstSent && milliseconds(again.firstSent),
         queue_seconds: options.queueSeconds,
       },
-      headers: datedByClient ? { 'tessel-dated-by-client': 'true' } : {},
+      headers: { ...this.#trace(), ...(datedByClient && { 'tessel-dated-by-client': 'true' }) },
       waitMs: options.awaitSettlementMs,
       isAnswer: isReceipt,
     });
@@ -146,6 +148,15 @@ export class Client {
   /** Closes its connections. */
   close(): void {
     this.#servers.close();
+  }
+
+  /** As headers. A request must not fail for its trace. */
+  #trace(): Record<string, string> {
+    const carrier: Record<string, string> = {};
+    this.#injectTrace?.(carrier);
+    return Object.fromEntries(
+      Object.entries(carrier).filter(([name, text]) => /^trace(parent|state)$/.test(name) && /^[ -~]+$/.test(text)),
+    );
   }
 }
 

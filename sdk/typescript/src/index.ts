@@ -1,4 +1,4 @@
-export type { Action, ActionOptions, Basis, Call, Outcome, Owed, Terms } from './action.js';
+export type { Action, ActionOptions, Basis, Call, Outcome, Owed, Terms, Trace } from './action.js';
 export { accepted } from './action.js';
 export { Client, type Receipt, type Reported, type SendOptions, type Settlement, type SubjectState } from './client.js';
 export type { Command, CommandOptions } from './command.js';

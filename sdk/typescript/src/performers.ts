@@ -79,7 +79,7 @@ export class Performance {
   }
 
   #callOf(owed: Owed<unknown>, system?: string): Call<unknown> {
-    const { subject, idempotencyKey, epoch, token } = this.request.commitment;
+    const { subject, idempotencyKey, epoch, token, trace } = this.request.commitment;
     const signal = () => this.aborter.signal;
     return {
       ...owed,
@@ -87,6 +87,7 @@ export class Performance {
       idempotencyKey,
       epoch,
       token,
+      trace,
       system,
       checkLease: async () => {
         await this.#checkLease();

@@ -117,6 +117,7 @@ function prepare(call: Call<unknown>, url: string | URL, options: PostOptions) {
       ...(call.system && { 'Tessel-System': call.system }),
       ...(call.token && { 'Tessel-Token': call.token }),
       ...(call.destination && { 'Tessel-Destination': escaped(call.destination) }),
+      ...(!Object.keys(options.headers ?? {}).some((name) => name.toLowerCase() === 'traceparent') && call.trace),
       ...options.headers,
     });
     return { exchange, body };

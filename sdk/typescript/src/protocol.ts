@@ -40,6 +40,7 @@ export interface Commitment extends Opening {
   idempotencyKey: string;
   epoch: number;
   token?: string;
+  trace?: { traceparent: string; tracestate?: string };
   outcome?: { fulfilled: boolean; expired: boolean; notStarted: boolean; basis: string; by: string; reason: string; answer: string };
 }
 

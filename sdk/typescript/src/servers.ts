@@ -21,6 +21,8 @@ export interface ClientOptions {
   apiCertificate?: string;
   /** How long a call keeps trying. The default is 30 s. */
   timeoutMs?: number;
+  /** Puts the caller's traceparent and tracestate in an object, for each `send`. */
+  injectTrace?: (carrier: Record<string, string>) => void;
 }
 
 /** The fields that the client reads of any of the API's answers. */

@@ -19,6 +19,14 @@ test('a lost answer is asked for again at the next server, as the very same requ
   assert.match(receipt.requestId, /^[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}$/);
 });
 
+test("a send carries the caller's trace, and does not fail for it", async (t) => {
+  const server = await serve(t, saved);
+  const injectTrace = (carrier: object) => Object.assign(carrier, { traceparent: '00-a-b-01', tracestate: 'a=\n', baggage: 'b=1' });
+  await new Client({ servers: [server.address], injectTrace }).send(add, 'yard/sum/a', 3);
+  const { traceparent, tracestate, baggage } = server.got[0]?.headers ?? {};
+  assert.deepEqual([traceparent, tracestate, baggage], ['00-a-b-01', undefined, undefined]);
+});
+
 test("a tractor's token goes to loopback, and beyond it only to the tractor of a certificate", async (t) => {
   const token = 'a-token-of-twenty-characters';
   const server = await serve(t, saved);
