@@ -155,7 +155,9 @@ type Expire struct {
 	Span       *ExpirySpan            `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	Beginnings []*Beginning           `protobuf:"bytes,2,rep,name=beginnings,proto3" json:"beginnings,omitempty"`
 	// That of the span's last entry, where a feed's cursor may stand.
-	LastHash      []byte `protobuf:"bytes,3,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	LastHash []byte `protobuf:"bytes,3,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	// In place of those: date the span's last segment by the shard's clocks as they are now.
+	Dates         bool `protobuf:"varint,4,opt,name=dates,proto3" json:"dates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +211,13 @@ func (x *Expire) GetLastHash() []byte {
 		return x.LastHash
 	}
 	return nil
+}
+
+func (x *Expire) GetDates() bool {
+	if x != nil {
+		return x.Dates
+	}
+	return false
 }
 
 // Beginning takes the place of a subject's entries in a span.
@@ -467,9 +476,13 @@ type ExpiryRow struct {
 	// The span for which some subjects have their beginnings, if any.
 	Open *ExpirySpan `protobuf:"bytes,5,opt,name=open,proto3" json:"open,omitempty"`
 	// How many entries all beginnings stand for.
-	Covered       uint64 `protobuf:"varint,6,opt,name=covered,proto3" json:"covered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Covered uint64 `protobuf:"varint,6,opt,name=covered,proto3" json:"covered,omitempty"`
+	// The place of the last segment that was given a new date, and both clocks then.
+	Redated        uint64 `protobuf:"varint,7,opt,name=redated,proto3" json:"redated,omitempty"`
+	RedatedClockMs uint64 `protobuf:"varint,8,opt,name=redated_clock_ms,json=redatedClockMs,proto3" json:"redated_clock_ms,omitempty"`
+	RedatedUnixMs  int64  `protobuf:"varint,9,opt,name=redated_unix_ms,json=redatedUnixMs,proto3" json:"redated_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExpiryRow) Reset() {
@@ -540,6 +553,27 @@ func (x *ExpiryRow) GetOpen() *ExpirySpan {
 func (x *ExpiryRow) GetCovered() uint64 {
 	if x != nil {
 		return x.Covered
+	}
+	return 0
+}
+
+func (x *ExpiryRow) GetRedated() uint64 {
+	if x != nil {
+		return x.Redated
+	}
+	return 0
+}
+
+func (x *ExpiryRow) GetRedatedClockMs() uint64 {
+	if x != nil {
+		return x.RedatedClockMs
+	}
+	return 0
+}
+
+func (x *ExpiryRow) GetRedatedUnixMs() int64 {
+	if x != nil {
+		return x.RedatedUnixMs
 	}
 	return 0
 }
@@ -691,13 +725,14 @@ const file_tessel_cluster_expiry_proto_rawDesc = "" +
 	"ExpirySpan\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\x04R\asegment\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x19\n" +
-	"\bdated_by\x18\x03 \x01(\x04R\adatedBy:\x04\xf8\xf3(\a\"\x96\x01\n" +
+	"\bdated_by\x18\x03 \x01(\x04R\adatedBy:\x04\xf8\xf3(\a\"\xac\x01\n" +
 	"\x06Expire\x12.\n" +
 	"\x04span\x18\x01 \x01(\v2\x1a.tessel.cluster.ExpirySpanR\x04span\x129\n" +
 	"\n" +
 	"beginnings\x18\x02 \x03(\v2\x19.tessel.cluster.BeginningR\n" +
 	"beginnings\x12\x1b\n" +
-	"\tlast_hash\x18\x03 \x01(\fR\blastHash:\x04\xf8\xf3(\a\"\xfd\x01\n" +
+	"\tlast_hash\x18\x03 \x01(\fR\blastHash\x12\x14\n" +
+	"\x05dates\x18\x04 \x01(\bR\x05dates:\x04\xf8\xf3(\a\"\xfd\x01\n" +
 	"\tBeginning\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -716,14 +751,17 @@ const file_tessel_cluster_expiry_proto_rawDesc = "" +
 	"\x06opened\x18\x02 \x01(\x04R\x06opened\x12'\n" +
 	"\x10saved_by_unix_ms\x18\x03 \x01(\x03R\rsavedByUnixMs\x12\x18\n" +
 	"\atractor\x18\x04 \x01(\tR\atractor\x12!\n" +
-	"\fsparse_entry\x18\x05 \x01(\x04R\vsparseEntry:\x04\xf8\xf3(\a\"\x81\x02\n" +
+	"\fsparse_entry\x18\x05 \x01(\x04R\vsparseEntry:\x04\xf8\xf3(\a\"\xed\x02\n" +
 	"\tExpiryRow\x12/\n" +
 	"\x04keep\x18\x01 \x01(\v2\x1b.tessel.cluster.KeepHistoryR\x04keep\x120\n" +
 	"\x05floor\x18\x02 \x01(\v2\x1a.tessel.cluster.ExpirySpanR\x05floor\x12\x1b\n" +
 	"\tlast_hash\x18\x03 \x01(\fR\blastHash\x12$\n" +
 	"\x0esealed_unix_ms\x18\x04 \x01(\x03R\fsealedUnixMs\x12.\n" +
 	"\x04open\x18\x05 \x01(\v2\x1a.tessel.cluster.ExpirySpanR\x04open\x12\x18\n" +
-	"\acovered\x18\x06 \x01(\x04R\acovered:\x04\xf8\xf3(\a\"\xe0\x03\n" +
+	"\acovered\x18\x06 \x01(\x04R\acovered\x12\x18\n" +
+	"\aredated\x18\a \x01(\x04R\aredated\x12(\n" +
+	"\x10redated_clock_ms\x18\b \x01(\x04R\x0eredatedClockMs\x12&\n" +
+	"\x0fredated_unix_ms\x18\t \x01(\x03R\rredatedUnixMs:\x04\xf8\xf3(\a\"\xe0\x03\n" +
 	"\fExpiryReport\x12\x1b\n" +
 	"\tperiod_ms\x18\x01 \x01(\x04R\bperiodMs\x12@\n" +
 	"\x06floors\x18\x02 \x03(\v2(.tessel.cluster.ExpiryReport.FloorsEntryR\x06floors\x12=\n" +

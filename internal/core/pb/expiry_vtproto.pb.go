@@ -66,6 +66,7 @@ func (m *Expire) CloneVT() *Expire {
 	}
 	r := new(Expire)
 	r.Span = m.Span.CloneVT()
+	r.Dates = m.Dates
 	if rhs := m.Beginnings; rhs != nil {
 		tmpContainer := make([]*Beginning, len(rhs))
 		for k, v := range rhs {
@@ -187,6 +188,9 @@ func (m *ExpiryRow) CloneVT() *ExpiryRow {
 	r.SealedUnixMs = m.SealedUnixMs
 	r.Open = m.Open.CloneVT()
 	r.Covered = m.Covered
+	r.Redated = m.Redated
+	r.RedatedClockMs = m.RedatedClockMs
+	r.RedatedUnixMs = m.RedatedUnixMs
 	if rhs := m.LastHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -391,6 +395,16 @@ func (m *Expire) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Dates {
+		i--
+		if m.Dates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.LastHash) > 0 {
 		i -= len(m.LastHash)
@@ -668,6 +682,21 @@ func (m *ExpiryRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RedatedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RedatedUnixMs))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.RedatedClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RedatedClockMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Redated != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Redated))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Covered != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Covered))
 		i--
@@ -938,6 +967,9 @@ func (m *Expire) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Dates {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1062,6 +1094,15 @@ func (m *ExpiryRow) SizeVT() (n int) {
 	}
 	if m.Covered != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Covered))
+	}
+	if m.Redated != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Redated))
+	}
+	if m.RedatedClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RedatedClockMs))
+	}
+	if m.RedatedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RedatedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1480,6 +1521,26 @@ func (m *Expire) UnmarshalVT(dAtA []byte) error {
 				m.LastHash = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Dates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2266,6 +2327,63 @@ func (m *ExpiryRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Covered |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redated", wireType)
+			}
+			m.Redated = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Redated |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RedatedClockMs", wireType)
+			}
+			m.RedatedClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RedatedClockMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RedatedUnixMs", wireType)
+			}
+			m.RedatedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RedatedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3184,6 +3302,26 @@ func (m *Expire) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LastHash = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Dates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3966,6 +4104,63 @@ func (m *ExpiryRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Covered |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redated", wireType)
+			}
+			m.Redated = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Redated |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RedatedClockMs", wireType)
+			}
+			m.RedatedClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RedatedClockMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RedatedUnixMs", wireType)
+			}
+			m.RedatedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RedatedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
