@@ -886,7 +886,9 @@ type ReadJournalRequest struct {
 	ProvisionalAfter uint64 `protobuf:"varint,9,opt,name=provisional_after,json=provisionalAfter,proto3" json:"provisional_after,omitempty"`
 	ProvisionalHash  []byte `protobuf:"bytes,10,opt,name=provisional_hash,json=provisionalHash,proto3" json:"provisional_hash,omitempty"`
 	// `after` only says where to start, and the reader holds nothing from before it. It then needs no hash.
-	AnyHistory    bool `protobuf:"varint,11,opt,name=any_history,json=anyHistory,proto3" json:"any_history,omitempty"`
+	AnyHistory bool `protobuf:"varint,11,opt,name=any_history,json=anyHistory,proto3" json:"any_history,omitempty"`
+	// With from_snapshot: take only the state that the expired entries lead to, if there are any.
+	OnlyBeginning bool `protobuf:"varint,12,opt,name=only_beginning,json=onlyBeginning,proto3" json:"only_beginning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +996,13 @@ func (x *ReadJournalRequest) GetProvisionalHash() []byte {
 func (x *ReadJournalRequest) GetAnyHistory() bool {
 	if x != nil {
 		return x.AnyHistory
+	}
+	return false
+}
+
+func (x *ReadJournalRequest) GetOnlyBeginning() bool {
+	if x != nil {
+		return x.OnlyBeginning
 	}
 	return false
 }
@@ -2172,7 +2181,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"ActionWait\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12!\n" +
 	"\fremaining_ms\x18\x02 \x01(\x04R\vremainingMs\x120\n" +
-	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xe8\x02\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x95\x03\n" +
 	"\x12ReadJournalRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1d\n" +
@@ -2187,7 +2196,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x10provisional_hash\x18\n" +
 	" \x01(\fR\x0fprovisionalHash\x12\x1f\n" +
 	"\vany_history\x18\v \x01(\bR\n" +
-	"anyHistory\"\xbc\x02\n" +
+	"anyHistory\x12+\n" +
+	"\x0eonly_beginning\x18\f \x01(\bB\x04\xf8\xf3(\aR\ronlyBeginning\"\xbc\x02\n" +
 	"\vJournalPage\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.tessel.v1.JournalEntryR\aentries\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12/\n" +

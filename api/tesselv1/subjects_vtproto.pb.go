@@ -323,6 +323,7 @@ func (m *ReadJournalRequest) CloneVT() *ReadJournalRequest {
 	r.Provisional = m.Provisional
 	r.ProvisionalAfter = m.ProvisionalAfter
 	r.AnyHistory = m.AnyHistory
+	r.OnlyBeginning = m.OnlyBeginning
 	if rhs := m.AfterHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1518,6 +1519,16 @@ func (m *ReadJournalRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyBeginning {
+		i--
+		if m.OnlyBeginning {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.AnyHistory {
 		i--
@@ -3010,6 +3021,9 @@ func (m *ReadJournalRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AnyHistory {
+		n += 2
+	}
+	if m.OnlyBeginning {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6018,6 +6032,26 @@ func (m *ReadJournalRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AnyHistory = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyBeginning", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyBeginning = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11329,6 +11363,26 @@ func (m *ReadJournalRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AnyHistory = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyBeginning", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyBeginning = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
