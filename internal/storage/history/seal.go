@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/platform/threads"
 	"github.com/tessel-freight/tessel/internal/shard/replica"
@@ -19,8 +17,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
-// A shard's leader makes a segment from its entry log, and logs its hash. The other replicas then make the
-// same file from their own entry logs, which costs the network nothing and compares every byte of history once.
+// A shard's leader makes a segment from its newest entries, and logs its hash. The other replicas then make the
+// same file from their own, which costs the network nothing and compares every byte of history once.
 
 const (
 	// A busy shard soon writes a checkpoint by itself. After this long sealing asks for one, or at once if the shard is idle.
@@ -29,25 +27,29 @@ const (
 	sealTime   = 2 * time.Second
 	retryAfter = 5 * time.Second
 
-	// Sealing gives way to callers, down to a little more than the entry logs have grown by over intakeMemory.
-	// So it falls behind in a burst, but not for good.
-	intakeMemory  = 30 * time.Second
-	leastSealRate = 4 << 20
+	// Sealing gives way to callers, down to a multiple of what the shards have applied of late.
+	// Any slower, and the entries would have to be written twice.
+	shortIntakeMemory, intakeMemory = time.Second, 30 * time.Second
+	leastSealRate                   = 4 << 20
 	// overIntake also allows for reading back what this server leads.
-	overIntake = 2
-	// mostSealers is how many shards are sealed at once, when one core cannot keep up.
+	overIntake = 3
+	// mostSealers is how many shards are sealed at once.
 	mostSealers = 4
+	// assignEvery spaces the looks of a server that is short of memory.
+	assignEvery = 10 * time.Millisecond
 )
 
 // entryLog is what sealing remembers of one replica.
 type entryLog struct {
 	*replica.Replica
 	shard uint32
-	// seen is how the shard stood when it last had no work, and mark its last log entry at the last look.
+	// While busy is set, the rest belongs to a sealer.
+	busy atomic.Bool
+	// seen is how the shard stood before it was last tended, and mark its last log entry then.
 	seen standing
 	mark uint64
-	// end is how many bytes had reached the entry log, and grown how many more than at the look before.
-	end, grown int64
+	// unfinished says that it may have work though it stands as it did, and waits that this is left for the next look.
+	unfinished, waits bool
 	// waitingSince is when it began to need a checkpoint.
 	waitingSince time.Duration
 	// unsealedSince is when it was first seen to have entries past sealed.
@@ -65,45 +67,100 @@ type standing struct {
 }
 
 func (k *Keeper) seal(ctx context.Context) {
-	entryLogs := map[uint32]*entryLog{}
-	var intake float64
-	for last, behind := k.Clock.Uptime(), false; ctx.Err() == nil; {
-		k.sealing.bound(leastSealRate+overIntake*intake, mostRate)
-		var sealers errgroup.Group
-		if sealers.SetLimit(1); behind {
-			sealers.SetLimit(min(max(threads.Most()/2, 1), mostSealers))
+	s := sealers{Keeper: k, due: k.Store.AwaitSeals(), entryLogs: map[uint32]*entryLog{}}
+	defer s.running.Wait()
+	intake := intake{total: k.Store.Intake(), at: k.Clock.Uptime()}
+	look := time.NewTicker(lookEvery)
+	defer look.Stop()
+	for timed := true; ; {
+		k.sealing.bound(leastSealRate+overIntake*intake.rate(k.Store.Intake(), k.Clock.Uptime()), mostRate)
+		s.assign(ctx, timed)
+		if !syncx.Sleep(ctx, assignEvery) {
+			return
 		}
-		began := k.Clock.Uptime()
-		var sealed atomic.Bool
-		for shard := range shards(k.Map()) {
-			r := k.Replicas.Get(shard)
-			if r == nil {
-				delete(entryLogs, shard)
-				continue
-			}
-			if entryLogs[shard] == nil || entryLogs[shard].Replica != r {
-				entryLogs[shard] = &entryLog{Replica: r, shard: shard, end: -1}
-			}
-			if t := entryLogs[shard]; k.stirred(t) {
-				sealers.Go(func() error {
-					if k.tend(ctx, t) {
-						sealed.Store(true)
-					}
-					return nil
-				})
-			}
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.due:
+			timed = false
+		case <-look.C:
+			timed = true
 		}
-		_ = sealers.Wait() // None fails.
-		if behind = k.Clock.Uptime()-began > 2*lookEvery; !sealed.Load() {
-			syncx.Sleep(ctx, lookEvery)
-		}
-		now := k.Clock.Uptime()
-		intake *= math.Exp(-(now - last).Seconds() / intakeMemory.Seconds())
-		for _, t := range entryLogs {
-			intake, t.grown = intake+float64(t.grown)/intakeMemory.Seconds(), 0
-		}
-		last = now
 	}
+}
+
+// intake follows how many bytes a second the shards apply.
+type intake struct {
+	total        int64
+	at           time.Duration
+	lately, long float64
+}
+
+// rate takes the present total. It rises soon, and falls slowly, so that what a burst has left is sealed too.
+func (in *intake) rate(total int64, now time.Duration) float64 {
+	follow := func(rate float64, memory time.Duration) float64 {
+		return rate*math.Exp(-(now-in.at).Seconds()/memory.Seconds()) + float64(total-in.total)/memory.Seconds()
+	}
+	*in = intake{total, now, follow(in.lately, shortIntakeMemory), follow(in.long, intakeMemory)}
+	return max(in.lately, in.long)
+}
+
+// sealers gives each shard that has work a goroutine, a few at a time.
+type sealers struct {
+	*Keeper
+	due       syncx.Bell
+	entryLogs map[uint32]*entryLog
+	running   sync.WaitGroup
+	count     atomic.Int64
+	// last is the shard that was last given one in turn.
+	last uint32
+}
+
+// assign starts the work that is due. Whatever is waiting for time to pass is looked at only if timed is set.
+func (s *sealers) assign(ctx context.Context, timed bool) {
+	var largest *entryLog
+	all, first := shards(s.Map()), s.last+1
+	for i := range all {
+		shard := (first + i) % all
+		t, r := s.entryLogs[shard], s.Replicas.Get(shard)
+		switch {
+		case t != nil && t.busy.Load():
+			continue
+		case r == nil:
+			delete(s.entryLogs, shard)
+			continue
+		case t == nil || t.Replica != r:
+			t = &entryLog{Replica: r, shard: shard}
+			s.entryLogs[shard] = t
+		}
+		if t.waits = t.waits && !timed; s.Clock.Uptime() < t.notBefore {
+			continue
+		}
+		if s.stirred(t) && s.start(ctx, t, false) {
+			s.last = shard
+		} else if !t.waits && t.MaySeal() && t.State().WantsSeal() && (largest == nil || t.State().Unsaved() > largest.State().Unsaved()) {
+			largest = t
+		}
+	}
+	if largest != nil {
+		s.start(ctx, largest, true)
+	}
+}
+
+func (s *sealers) start(ctx context.Context, t *entryLog, early bool) (started bool) {
+	// Each waits for the disk about half of the time.
+	if int(s.count.Load()) >= min(max(threads.Most(), 2), mostSealers) {
+		return false
+	}
+	s.count.Add(1)
+	t.busy.Store(true)
+	s.running.Go(func() {
+		s.tend(ctx, t, early)
+		t.busy.Store(false)
+		s.count.Add(-1)
+		s.due.Ring()
+	})
+	return true
 }
 
 func (k *Keeper) standing(t *entryLog) standing {
@@ -111,65 +168,61 @@ func (k *Keeper) standing(t *entryLog) standing {
 }
 
 func (k *Keeper) stirred(t *entryLog) bool {
-	return k.Clock.Uptime() >= t.notBefore && (k.standing(t) != t.seen || t.State().Unsaved() >= k.Store.SegmentBytes() || k.overdue(t))
+	return k.standing(t) != t.seen || !t.waits && (t.unfinished || t.State().Unsaved() >= k.Store.SegmentBytes() || k.overdue(t))
 }
 
-// tend makes one segment if one is due, and reports whether it did.
-func (k *Keeper) tend(ctx context.Context, t *entryLog) bool {
-	before := k.standing(t)
-	t.seen = standing{}
-	made, err := k.step(ctx, t)
-	switch {
-	case err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrClosed):
+// tend does one piece of work, if any is due. early is as Shard.WantsSeal.
+func (k *Keeper) tend(ctx context.Context, t *entryLog, early bool) {
+	t.seen = k.standing(t)
+	made, err := k.step(ctx, t, early)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
 		k.Log.Warn("could not seal history", "shard", t.shard, "error", err)
 		t.notBefore = k.Clock.Uptime() + retryAfter
-	case err == nil && !made && t.waitingSince == 0 && t.indexNotBefore == 0:
-		t.seen = before
 	}
-	return made && err == nil
+	t.unfinished, t.waits = made || err != nil || t.waitingSince != 0 || t.indexNotBefore != 0, !made || err != nil
 }
 
-func (k *Keeper) step(ctx context.Context, t *entryLog) (made bool, _ error) {
+func (k *Keeper) step(ctx context.Context, t *entryLog, early bool) (made bool, _ error) {
 	state := t.State()
+	if state.HasSealedInMemory() { // The sooner, the fewer entries have come since, which go on the entry log.
+		return true, state.Flush()
+	}
 	backlog, err := state.Backlog()
 	if err != nil {
 		return false, err
 	}
-	if t.end >= 0 && backlog.End > t.end {
-		// A copy moves the end too.
-		t.grown += min(backlog.End-t.end, backlog.Bytes)
-	}
-	if t.end = backlog.End; backlog.Freeable {
+	if backlog.Freeable {
 		return true, state.Free()
 	}
-	next, lacking := k.unmade(state)
-	if err := k.checkpoint(t, backlog.FreeableLater || lacking && next.Through > backlog.Taped); err != nil || k.Full() {
-		return false, err
+	if backlog.Due == 0 && (early || k.overdue(t)) && state.Count() > state.History().Through(0) {
+		backlog.Due = state.Count()
 	}
-	if lacking && next.Through <= backlog.Taped {
-		return true, k.remake(ctx, state, next)
+	if !k.Full() {
+		if made, err = k.makeNext(ctx, t, backlog.Due); err != nil {
+			return false, err
+		}
+	}
+	if state.HasSealedInMemory() {
+		return true, state.Flush()
+	}
+	return made, k.checkpoint(t, backlog.FreeableLater)
+}
+
+// makeNext makes a logged segment, an index, or the segment that is due, and reports whether there was one.
+func (k *Keeper) makeNext(ctx context.Context, t *entryLog, due uint64) (made bool, _ error) {
+	if next, lacking := k.unmade(t.State()); lacking {
+		return true, k.remake(ctx, t.State(), next)
 	}
 	if indexed, err := k.index(ctx, t); indexed || err != nil {
 		return indexed, err
 	}
-	if backlog.Due == 0 && k.overdue(t) {
-		if err := state.Flush(); err != nil {
-			return false, err
-		}
-		if backlog, err = state.Backlog(); err != nil {
-			return false, err
-		}
-		if backlog.Due == 0 && backlog.Taped > state.History().Through(0) {
-			backlog.Due = backlog.Taped
-		}
-	}
-	if !t.MaySeal() || backlog.Due == 0 {
+	if !t.MaySeal() || due == 0 {
 		return false, nil
 	}
-	return true, k.sealNext(ctx, t, backlog.Due)
+	return true, k.sealNext(ctx, t, due)
 }
 
-// checkpoint writes one if sealing has waited long enough for it.
+// checkpoint writes one if freeing the entry log has waited long enough for it, or if the shard holds far more than a seal would take.
 func (k *Keeper) checkpoint(t *entryLog, needed bool) error {
 	state, now := t.State(), k.Clock.Uptime()
 	idle := t.mark == state.Count()
@@ -178,7 +231,7 @@ func (k *Keeper) checkpoint(t *entryLog, needed bool) error {
 	} else if t.waitingSince == 0 {
 		t.waitingSince = now
 	}
-	if needed && (idle && now-t.waitingSince >= lookEvery || now-t.waitingSince >= checkpointPatience) || state.Unsaved() >= k.Store.SegmentBytes() {
+	if needed && (idle && now-t.waitingSince >= lookEvery || now-t.waitingSince >= checkpointPatience) || state.Unsaved() >= 2*k.Store.SegmentBytes() {
 		t.waitingSince = now
 		return state.Flush()
 	}

@@ -11,103 +11,169 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/store/entrylog"
+	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
-// ErrNotOnEntryLog says that some of the entries for a segment were freed, or are not yet in a checkpoint.
+// ErrNotOnEntryLog says that some of the entries for a segment were freed, or are not yet applied.
 // Or there are none, since another seal was applied after their end had been chosen.
 var ErrNotOnEntryLog = errors.New("store: the entries are not in the entry log")
 
 // Build makes the segment of the entries after one number, through another, and returns their sum too.
 // The file uses buffer's memory if it can. Now and then it calls pause, with the bytes since the last call, and its error ends it.
 func (s *Shard) Build(after, through uint64, buffer []byte, pause func(bytes int) error) (file segment.File, sum segment.Sum, stopped error) {
-	err := s.onDisk(func(_ *state, d *disk) error {
-		var spans []span
-		if err := d.spans(after, func(whole span) bool {
-			spans = append(spans, whole)
-			return whole.last < through
-		}); err != nil {
-			return err
-		}
-		if after >= through || len(spans) == 0 || spans[0].before > after || spans[len(spans)-1].last < through {
-			stopped = ErrNotOnEntryLog
-			return nil
-		}
+	now, d, err := s.pin()
+	if err != nil {
+		return file, sum, err
+	}
+	defer s.store.leave()
+	if through > now.beforeMemory() {
+		defer now.eachTable((*memtable.Table).Release)
+	} else {
+		now.eachTable((*memtable.Table).Release) // A backlog is sealed slowly, and must not hold them.
+	}
+	sources, err := now.sources(d, after, through)
+	if err == nil {
 		// Go cannot interrupt the copying of a buffer that grows, so its collector would stop the whole server for that long.
 		if room := int(s.store.SegmentBytes()) * 3 / 2; cap(buffer) < room {
 			buffer = make([]byte, 0, room)
 		}
 		w, added, size := segment.NewWriter(s.id, after, through, buffer), uint64(0), 0
-		err := d.merge(spans, func(subject []byte, entry segment.Entry) bool {
-			if entry.Number > after && entry.Number <= through {
-				w.Add(subject, entry)
-				added++
-			}
-			if size += len(entry.Hash) + len(entry.Entry); size >= segment.PauseBytes {
-				size, stopped = 0, cmp.Or(context.Cause(s.store.ended), pause(size))
+		err = merge(sources, func(subject []byte, entries []segment.Entry) bool {
+			for _, entry := range entries {
+				if entry.Number > after && entry.Number <= through {
+					w.Add(subject, entry)
+					added++
+				}
+				if size += len(entry.Hash) + len(entry.Entry); size >= segment.PauseBytes && stopped == nil {
+					size, stopped = 0, cmp.Or(context.Cause(s.store.ended), pause(size))
+				}
 			}
 			return stopped == nil
 		})
 		if file, sum = w.Finish(); err == nil && stopped == nil && added != through-after {
-			return errBadOrder
-		}
-		return err
-	})
-	return file, sum, cmp.Or(err, stopped)
-}
-
-// spanReader reads one checkpoint's chunks, which are in order of subject.
-type spanReader struct {
-	span
-	next  func() (entrylog.Chunk, bool)
-	chunk entrylog.Entries
-	// ranks has, in its low half, the place in the checkpoint's order of each entry that is left.
-	ranks []uint64
-}
-
-// merge visits some checkpoints' entries in order of subject and position.
-func (d *disk) merge(spans []span, visit func([]byte, segment.Entry) bool) (err error) {
-	// The last of readers has the next chunk.
-	var readers []*spanReader
-	advance := func(r *spanReader) {
-		if c, ok := r.next(); ok {
-			r.chunk = c.Entries()
-			at, _ := slices.BinarySearchFunc(readers, r, func(a, b *spanReader) int {
-				return cmp.Or(bytes.Compare(b.chunk.Subject, a.chunk.Subject), cmp.Compare(b.from, a.from))
-			})
-			readers = slices.Insert(readers, at, r)
+			err = errBadOrder
 		}
 	}
-	for _, whole := range spans {
-		ranks, failed := d.ranks(whole)
-		if failed != nil {
-			return failed
+	if errors.Is(err, ErrNotOnEntryLog) {
+		err, stopped = nil, err
+	}
+	if err := errors.Join(err, d.release()); err != nil {
+		return file, sum, s.fail(err)
+	}
+	return file, sum, stopped
+}
+
+// entrySource gives the entries of one checkpoint or table, in order of subject and position, some of one subject at a time.
+// They are good until visit returns.
+type entrySource func(visit func(subject []byte, entries []segment.Entry) bool) error
+
+// sources returns those that have the entries after one number, through another, the oldest first.
+func (s *state) sources(d *disk, after, through uint64) (sources []entrySource, _ error) {
+	before := s.beforeMemory()
+	if after >= through || through > s.count() {
+		return nil, ErrNotOnEntryLog
+	}
+	if last := min(through, before); after < last {
+		var spans []span
+		if err := d.spans(after, func(whole span) bool {
+			spans, sources = append(spans, whole), append(sources, d.entriesOf(whole))
+			return whole.last < last
+		}); err != nil {
+			return nil, err
 		}
-		next, stop := iter.Pull(func(yield func(entrylog.Chunk) bool) {
-			if failed := d.entryLog.Walk(whole.from, whole.to, yield); failed != nil {
+		if len(spans) == 0 || spans[0].before > after || spans[len(spans)-1].last < last {
+			return nil, ErrNotOnEntryLog
+		}
+	}
+	for _, view := range []memtable.View{s.frozen, s.active} {
+		last := before + uint64(view.Count())
+		if from, to := max(after, before), min(through, last); from < to {
+			sources = append(sources, entriesOfTable(view, before, int(from-before), int(to-before)))
+		}
+		before = last
+	}
+	return sources, nil
+}
+
+func entriesOfTable(view memtable.View, before uint64, skip, count int) entrySource {
+	return func(visit func([]byte, []segment.Entry) bool) error {
+		var entries []segment.Entry
+		for subject, journal := range view.Journals(skip, count) {
+			entries = entries[:0]
+			for i, link := range journal.Links {
+				entries = append(entries, segment.Entry{Link: link, Number: before + 1 + uint64(journal.Ranks[i])})
+			}
+			if !visit(subject, entries) {
+				break
+			}
+		}
+		return nil
+	}
+}
+
+func (d *disk) entriesOf(whole span) entrySource {
+	return func(visit func([]byte, []segment.Entry) bool) error {
+		ranks, err := d.ranks(whole)
+		if err != nil {
+			return err
+		}
+		var entries []segment.Entry
+		failed := d.entryLog.Walk(whole.from, whole.to, func(c entrylog.Chunk) bool {
+			chunk := c.Entries()
+			for entries = entries[:0]; chunk.More(); ranks = ranks[1:] {
+				var link shard.Link
+				if link, err = chunk.Next(); err != nil || len(ranks) == 0 {
+					err = cmp.Or(err, fmt.Errorf("%w: a checkpoint has more entries than its order lists", shard.ErrDamaged))
+					return false
+				}
+				entries = append(entries, segment.Entry{Link: link, Number: whole.before + 1 + uint64(uint32(ranks[0]))})
+			}
+			return visit(chunk.Subject, entries)
+		})
+		return cmp.Or(err, failed)
+	}
+}
+
+// cursor is a source's next entries.
+type cursor struct {
+	next    func() ([]byte, []segment.Entry, bool)
+	age     int
+	subject []byte
+	entries []segment.Entry
+}
+
+// merge visits the entries of some sources in order of subject and position.
+func merge(sources []entrySource, visit func([]byte, []segment.Entry) bool) (err error) {
+	// The last of cursors comes next.
+	var cursors []*cursor
+	advance := func(c *cursor) {
+		var more bool
+		if c.subject, c.entries, more = c.next(); more {
+			at, _ := slices.BinarySearchFunc(cursors, c, func(a, b *cursor) int { return cmp.Or(bytes.Compare(b.subject, a.subject), a.age-b.age) })
+			cursors = slices.Insert(cursors, at, c)
+		}
+	}
+	for i, source := range sources {
+		next, stop := iter.Pull2(func(yield func([]byte, []segment.Entry) bool) {
+			if failed := source(yield); failed != nil {
 				err = failed
 			}
 		})
 		defer stop()
-		advance(&spanReader{span: whole, next: next, ranks: ranks})
+		advance(&cursor{next: next, age: len(sources) - i})
 	}
-	for len(readers) > 0 && err == nil {
-		r := readers[len(readers)-1]
-		for readers = readers[:len(readers)-1]; r.chunk.More(); r.ranks = r.ranks[1:] {
-			link, err := r.chunk.Next()
-			if err != nil || len(r.ranks) == 0 {
-				return cmp.Or(err, fmt.Errorf("%w: a checkpoint has more entries than its order lists", shard.ErrDamaged))
-			}
-			if !visit(r.chunk.Subject, segment.Entry{Link: link, Number: r.before + 1 + uint64(uint32(r.ranks[0]))}) {
-				return nil
-			}
+	for len(cursors) > 0 && err == nil {
+		c := cursors[len(cursors)-1]
+		if cursors = cursors[:len(cursors)-1]; !visit(c.subject, c.entries) {
+			return nil
 		}
-		advance(r)
+		advance(c)
 	}
 	return err
 }
 
-// ranks sorts a checkpoint's order by where each entry is on the entry log.
+// ranks sorts a checkpoint's order by where each entry is on the entry log. Each has its place in that order in its low half.
 func (d *disk) ranks(whole span) ([]uint64, error) {
 	ranks := make([]uint64, 0, whole.last-whole.before)
 	for _, row := range whole.order {

@@ -76,7 +76,7 @@ func (s *Shard) freeze() (last *state, size int64, _ error) {
 	return last, size, nil
 }
 
-// save puts the active table's entries on the entry log and its amendments on a slip, and then all else in the database, at once.
+// save puts the active table's unsealed entries on the entry log and its amendments on a slip, and then all else in the database, at once.
 func (s *Shard) save(last *state) (saved checkpoint, slips indexdelta.Stack, err error) {
 	if err := last.active.Table.Check(); err != nil {
 		return checkpoint{}, nil, err
@@ -87,11 +87,18 @@ func (s *Shard) save(last *state) (saved checkpoint, slips indexdelta.Stack, err
 	} else if !filed {
 		last.active.Table.KeepDiscarded() // A later discard covers these too.
 	}
-	w := &saver{shard: s.id, old: s.store.diskOf(last), entryLog: last.entryLog.Extend(saved.entryLog.end), draft: s.store.newDraft()}
+	w := &saver{shard: s.id, old: s.store.diskOf(last), front: last.front, entryLog: last.entryLog.Extend(saved.entryLog.end), draft: s.store.newDraft()}
 	runs := w.runs(last.runs, last.active.Table, last.active.Table.Discarded())
-	slips, saved.slips, err = s.keepAmendments(w, last, w.journals(last.active))
+	sealed, from := s.sealedInMemory(last), saved.entryLog.end
+	if sealed > 0 {
+		from = w.leaveEntryLog(last.beforeActive + uint64(sealed))
+	}
+	slips, saved.slips, err = s.keepAmendments(w, last, w.journals(last.active, sealed))
+	if err == nil && sealed > 0 {
+		err = w.dropOrder()
+	}
 	if err == nil {
-		w.order(last.beforeActive, saved.entryLog.end)
+		w.order(last.beforeActive+uint64(sealed), from)
 		err = w.rows(last.active.Table)
 	}
 	var small smallTables
@@ -103,7 +110,14 @@ func (s *Shard) save(last *state) (saved checkpoint, slips indexdelta.Stack, err
 	}
 	saved.mark, saved.entryLog.end = last.mark, w.entryLog.End()
 	w.draft.set(markArea.of(nil, s.id), saved.encode())
-	err = s.ingest(w.draft, w.replaced, runs)
+	if sealed > 0 {
+		saved.front = w.front
+		w.draft.endTable()
+		w.draft.set(frontArea.of(nil, s.id), w.front.encode())
+		err = s.moveFront(w.front, func() error { return s.ingest(w.draft, w.replaced, runs) })
+	} else {
+		err = s.ingest(w.draft, w.replaced, runs)
+	}
 	s.change(func(next *state) { next.small = small })
 	// This frees the disk at once, where a deletion would wait for a merge. What a crash leaves goes with the next.
 	for _, span := range w.discarded {

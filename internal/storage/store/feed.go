@@ -43,7 +43,7 @@ func (s *Shard) Feed(after uint64, give func(subject []byte, link shard.Link) bo
 		return broken == nil && give(subject, link)
 	}
 	// The disk may have the frozen table's entries too, so it is read only up to those.
-	before, more := now.beforeActive-uint64(now.frozen.Count()), true
+	before, more := now.beforeMemory(), true
 	var loan *segment.Loan
 	if freed := now.front.freed; after < freed {
 		if more, err = s.store.sealed.Feed(s.store.ended, now.history, after, freed, visit); err != nil {

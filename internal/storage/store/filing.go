@@ -134,7 +134,7 @@ func (w *saver) copyUpTo(iter *pebble.Iterator, key []byte) ([]byte, error) {
 
 // putHead writes a head under w.key, and adds the stretches that it has no room for to filled.
 func (w *saver) putHead(subject []byte, h head, filled indexdelta.Records) indexdelta.Records {
-	for h.trim(w.old.front.Start); len(h.chunks) > stretchChunks; {
+	for h.trim(w.front.Start); len(h.chunks) > stretchChunks; {
 		var full stretch
 		full, h.stretch = h.split(stretchChunks)
 		w.value = positionKey(w.value[:0], stretchArea, w.shard, subject, full.last)

@@ -23,6 +23,16 @@ type front struct {
 	swept int64
 }
 
+// maySweep takes the entry log's end. A sweep reads the index of the whole entry log, so a long one has few.
+func (f front) maySweep(end int64) bool { return f.Start-f.swept >= (end-f.Start)/4 }
+
+// sweepIsOverdue is for a front that checkpoints have moved, since they make no sweeps.
+func (f front) sweepIsOverdue(end int64) bool {
+	return f.Start-f.swept >= unsweptBytes && f.maySweep(end)
+}
+
+const unsweptBytes = 64 << 20
+
 const frontBytes = 40
 
 func (f front) encode() (value []byte) {
@@ -95,11 +105,17 @@ func (s *Shard) free() error {
 	if err = errors.Join(err, d.close()); err != nil || draft == nil {
 		return err
 	}
+	return s.moveFront(next, func() error { return s.ingest(draft, pebble.KeyRange{}, now.runs) })
+}
+
+// moveFront runs in turn. ingest must make the new front durable.
+func (s *Shard) moveFront(next front, ingest func() error) error {
+	now := s.state.Load()
 	// Readers leave the front first, since the database is about to forget it.
 	shorter := s.store.entryLogs.Open(now.entryLog.ID, next.Front)
 	s.change(func(changed *state) { changed.entryLog, changed.front = shorter, next })
 	s.saved.front = next
-	if err := s.ingest(draft, pebble.KeyRange{}, now.runs); err != nil {
+	if err := ingest(); err != nil {
 		return errors.Join(err, now.entryLog.Release())
 	}
 	return now.entryLog.YieldTo(shorter)
@@ -128,11 +144,10 @@ func (s *Shard) draftFreeing(now *state, d *disk) (next front, _ *draft, _ error
 			next.freed, next.Start = whole.last, whole.end()
 		}
 		return whole.last < through
-	}); err != nil || next == now.front {
+	}); err != nil || next == now.front && !next.sweepIsOverdue(s.saved.entryLog.end) {
 		return next, nil, err
 	}
-	// A sweep reads the index of the whole entry log, so a long one has few.
-	sweeps := next.Start-next.swept >= (s.saved.entryLog.end-next.Start)/4
+	sweeps := next.maySweep(s.saved.entryLog.end)
 	if sweeps {
 		next.swept = next.Start
 	}
@@ -142,7 +157,10 @@ func (s *Shard) draftFreeing(now *state, d *disk) (next front, _ *draft, _ error
 		err = d.sweepStretches(next.Start, draft)
 		draft.endTable()
 	}
-	if draft.deleteSpan(orderKey(s.id, now.front.freed+1), orderKey(s.id, next.freed+1)); err != nil {
+	if next.freed > now.front.freed {
+		draft.deleteSpan(orderKey(s.id, now.front.freed+1), orderKey(s.id, next.freed+1))
+	}
+	if err != nil {
 		return next, nil, errors.Join(err, draft.abandon())
 	}
 	return next, draft, nil
@@ -160,48 +178,8 @@ func (d *disk) sweepStretches(start int64, draft *draft) (err error) {
 	return errors.Join(err, failed)
 }
 
-// Backlog is how a shard's entry log stands against its segments.
-type Backlog struct {
-	// Taped is the last entry on the entry log. Later ones are only in memory.
-	Taped uint64
-	// Bytes is the size of the entry log, and End the offset at which it ends.
-	Bytes, End int64
-	// Due is the last entry of the next segment, or 0 until there are enough for one.
-	Due uint64
-	// Freeable says that Free has work now, and FreeableLater that it will after a checkpoint.
-	Freeable, FreeableLater bool
-}
-
-// Freed counts the entries that have left the entry log.
+// Freed counts the entries that have left the entry log, or were sealed before they reached it.
 func (s *Shard) Freed() uint64 { return s.state.Load().front.freed }
-
-// Unsaved is about how many bytes the shard has applied since its last checkpoint.
-func (s *Shard) Unsaved() int64 { return s.activeBytes.Load() }
-
-// Backlog says what is left to seal and to free.
-func (s *Shard) Backlog() (b Backlog, _ error) {
-	err := s.onDisk(func(now *state, d *disk) error {
-		sealed, replaced, unsealed := now.history.Through(0), s.replaced(now), int64(0)
-		durable, err := shard.SealedThrough(d)
-		var failed error
-		if b.Taped, b.End, failed = d.lastOrder(); failed != nil {
-			return failed
-		}
-		b.Bytes = b.End - now.front.Start
-		return errors.Join(err, d.spans(now.front.freed, func(whole span) bool {
-			b.Freeable = b.Freeable || whole.last <= min(durable, replaced)
-			b.FreeableLater = b.FreeableLater || whole.last <= replaced
-			if whole.last > sealed {
-				unsealed += (whole.to - whole.from) * int64(whole.last-max(sealed, whole.before)) / int64(whole.last-whole.before)
-			}
-			if unsealed >= s.store.SegmentBytes() {
-				b.Due = whole.last
-			}
-			return b.Due == 0
-		}))
-	})
-	return b, err
-}
 
 // onDisk runs use on the shard's last checkpoint, and keeps no table in memory meanwhile. If it fails, so does the store.
 func (s *Shard) onDisk(use func(*state, *disk) error) error {

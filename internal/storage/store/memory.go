@@ -11,7 +11,8 @@ import (
 type bounds struct {
 	// recent is how much all shards together hold in memory before the largest
 	// writes a checkpoint. As each then starts from nothing, a round of checkpoints
-	// covers twice as much. Apply waits at one and a half times as much.
+	// covers twice as much. One that expects a seal waits
+	// until they hold half as much again. Apply waits at a further half.
 	recent int64
 	// cache is for the heads, lanes and slips of all shards together.
 	cache int64
@@ -52,22 +53,43 @@ type memory struct {
 	// crowded wakes a checkpointer.
 	crowded syncx.Bell
 	freed   syncx.Signal
+	intake  atomic.Int64
+	// These are as in Store.AwaitSeals.
+	awaitsSeals atomic.Bool
+	sealDue     syncx.Bell
 }
 
 // shardBound keeps one busy shard's checkpoints small.
 func (m *memory) shardBound() int64 { return m.bound / 4 }
 
 // due reports whether a checkpoint should start, if the largest shard that is writing none has this size.
-func (m *memory) due(size int64) bool {
+func (m *memory) due(size int64, expectsSeal bool) bool {
 	// Another starts only if those under way fall behind.
-	return m.held.Load() > m.bound+m.writing.Load()*m.bound/(4*checkpointers) || size > m.shardBound()
+	all, one := m.bound+m.writing.Load()*m.bound/(4*checkpointers), m.shardBound()
+	if expectsSeal {
+		all, one = all+m.sealRoom(), one+m.sealRoom()/4
+	}
+	return m.held.Load() > all || size > one
+}
+
+// short reports whether a shard of this size is due for a seal or a checkpoint, if it is the largest.
+func (m *memory) short(size int64) bool { return m.held.Load() > m.bound || size > m.shardBound() }
+
+// sealRoom is for what arrives while segments are being made.
+func (m *memory) sealRoom() int64 {
+	if m.awaitsSeals.Load() {
+		return m.bound / 2
+	}
+	return 0
 }
 
 // take counts more memory for a shard, whose active table then has that size.
 func (m *memory) take(more, size int64) {
 	m.held.Add(more)
-	if m.due(size) {
+	m.intake.Add(more)
+	if m.short(size) {
 		m.crowded.Ring()
+		m.sealDue.Ring()
 	}
 }
 
@@ -78,7 +100,7 @@ func (m *memory) free(size int64) {
 
 // awaitRoom holds up a writer while the disk is too far behind.
 func (m *memory) awaitRoom(ctx context.Context) {
-	full := func() bool { return m.held.Load() > m.bound+m.bound/2 && ctx.Err() == nil }
+	full := func() bool { return m.held.Load() > m.bound+m.bound/2+m.sealRoom() && ctx.Err() == nil }
 	for full() {
 		if freed := m.freed.Next(); full() {
 			select {
@@ -116,7 +138,7 @@ func (s *Store) claimLargest() (largest *Shard) {
 			largest, most = candidate, size
 		}
 	}
-	if largest == nil || s.closing.Load() || s.failed.Load() || !s.memory.due(most) {
+	if largest == nil || s.closing.Load() || s.failed.Load() || !s.memory.due(most, largest.expectsSeal()) {
 		return nil
 	}
 	largest.claimed.Store(true)

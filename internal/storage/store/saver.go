@@ -29,8 +29,10 @@ var (
 
 // saver writes one checkpoint.
 type saver struct {
-	shard      uint32
-	old        *disk
+	shard uint32
+	old   *disk
+	// front is as the checkpoint leaves it.
+	front      front
 	entryLog   *entrylog.Writer
 	draft      *draft
 	key, value []byte
@@ -41,16 +43,17 @@ type saver struct {
 
 	amendment amendment
 	records   indexdelta.Records
-	// spots says where each entry went, in the order of their saving.
-	spots []entrylog.Spot
+	// spots says where each entry went, in the order of their saving. The table has so many sealed ones before those.
+	spots  []entrylog.Spot
+	sealed uint32
 	// lanes has the rows of the lasting tables that belong in no run.
 	lanes []memtable.Row
 	// growth has, for each table whose plain rows were changed, how many more were set than deleted.
 	growth map[byte]int
 }
 
-// journals puts a table's entries on the entry log. It returns an amendment for each subject that has new entries, a new row or both.
-func (w *saver) journals(view memtable.View) indexdelta.Records {
+// journals puts a table's entries on the entry log, but for the first few, which are sealed. It returns an amendment for each subject that has new entries, a new row or both.
+func (w *saver) journals(view memtable.View, sealed int) indexdelta.Records {
 	rows := slices.AppendSeq(spareRows.Get(view.Table.Keys(shard.SubjectTable)), view.Table.Rows(shard.SubjectTable))
 	defer func(all []memtable.Row) {
 		clear(all)
@@ -59,9 +62,10 @@ func (w *saver) journals(view memtable.View) indexdelta.Records {
 	for i := range rows {
 		rows[i].Key, _ = shard.SubjectOf(rows[i].Key)
 	}
-	w.spots = spareSpots.Get(view.Count())[:view.Count()]
+	w.spots = spareSpots.Get(view.Count() - sealed)[:view.Count()-sealed]
+	w.sealed = uint32(sealed)
 	w.records = spareRecords.Get(usualAmendmentBytes * max(view.Table.Subjects(), len(rows)))
-	for subject, journal := range view.Table.Journals() {
+	for subject, journal := range view.Journals(sealed, view.Count()) {
 		var row *memtable.Row
 		for ; len(rows) > 0 && bytes.Compare(rows[0].Key, subject) <= 0; rows = rows[1:] {
 			if bytes.Equal(rows[0].Key, subject) {
@@ -85,6 +89,13 @@ func (w *saver) amend(subject []byte, row *memtable.Row, journal memtable.Journa
 	if row != nil {
 		a.row, a.setsRow = row.Value, true
 	}
+	if last := &journal.LastSkipped; journal.Skipped > 0 {
+		a.hash = last.Hash
+		a.restart(last.Position - journal.Skipped)
+		a.add(chunk{entries: journal.Skipped}) // Its place is before the front, so readers look in the segments.
+	} else if len(journal.Links) > 0 {
+		a.restart(journal.Links[0].Position - 1)
+	}
 	if len(journal.Links) > 0 {
 		w.extend(&a.head, subject, journal.Links, journal.Ranks)
 	}
@@ -94,12 +105,11 @@ func (w *saver) amend(subject []byte, row *memtable.Row, journal memtable.Journa
 
 func (w *saver) extend(h *head, subject []byte, links []shard.Link, ranks []uint32) {
 	h.hash = links[len(links)-1].Hash
-	h.restart(links[0].Position - 1)
 	for len(links) > 0 {
 		place, count := w.entryLog.Add(subject, links)
 		h.add(chunk{place, uint64(count)})
 		for i, rank := range ranks[:count] {
-			w.spots[rank] = entrylog.Spot{Place: place, Index: i}
+			w.spots[rank-w.sealed] = entrylog.Spot{Place: place, Index: i}
 		}
 		links, ranks = links[count:], ranks[count:]
 	}

@@ -229,7 +229,9 @@ func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err e
 		if unread || !s.checksAfterSeal(s.state.Load(), &next, checked) {
 			next.checksFindingsAfter = through.Index
 		}
-		s.publish(&next)
+		if s.publish(&next); len(result.Sealed) > 0 {
+			s.store.memory.sealDue.Ring()
+		}
 		applied, s.unsaved = result, true
 		return nil
 	})

@@ -126,7 +126,7 @@ func openWithin(config Config, b bounds) (*Store, error) {
 		config: config, bounds: b, shards: make(map[uint32]*Shard), opening: make(chan struct{}, 1),
 		entryLogs: entrylog.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, entryLogsDir), FileBytes: b.entryLogFile, Spares: new(entrylog.Spares)},
 		slips:     entrylog.Folder{FS: config.FS, Dir: config.FS.PathJoin(config.Dir, slipsDir), FileBytes: b.slipFile},
-		memory:    memory{bound: b.recent, crowded: syncx.NewBell()},
+		memory:    memory{bound: b.recent, crowded: syncx.NewBell(), sealDue: syncx.NewBell()},
 
 		mergeDue: syncx.NewBell(),
 	}

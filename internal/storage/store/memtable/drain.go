@@ -15,61 +15,6 @@ import (
 // ahead is how many writes before its turn a write is asked of memory.
 const ahead = 8
 
-// Journal is one subject's entries in a table.
-type Journal struct {
-	Links []shard.Link
-	// Ranks says for each how many of the table's entries were saved before it.
-	Ranks []uint32
-}
-
-// Subjects is how many subjects have entries in the table.
-func (t *Table) Subjects() int { return t.entries.newest.Len() }
-
-// Journals yields each subject, in order, with its entries, which are good until the next.
-func (t *Table) Journals() iter.Seq2[[]byte, Journal] {
-	return func(yield func([]byte, Journal) bool) {
-		h := history{t.entries.writes, t.blocks}
-		ranks := h.bySubject(t.Subjects())
-		defer spareIndexes.Put(ranks)
-		var j Journal
-		for i, rank := range ranks {
-			prefetch.Value(&h.writes[ranks[min(i+2*ahead, len(ranks)-1)]])
-			h.blocks.expect(&h.writes[ranks[min(i+ahead, len(ranks)-1)]], true)
-			w := &h.writes[rank]
-			if j.Links = append(j.Links, h.blocks.link(w)); i+1 < len(ranks) && h.writes[ranks[i+1]].first == w.first {
-				continue
-			}
-			if j.Ranks = ranks[i+1-len(j.Links) : i+1]; !yield(h.blocks.key(w), j) {
-				return
-			}
-			j.Links = j.Links[:0]
-		}
-	}
-}
-
-// bySubject returns the ranks of all entries, by subject and then by position. Only the subjects are sorted, and the entries are counted into place.
-func (h history) bySubject(subjects int) []uint32 {
-	firsts, places := make([]number, 0, subjects), spareIndexes.Zeros(len(h.writes)+1)
-	defer spareIndexes.Put(places)
-	for i := range h.writes {
-		w := &h.writes[i]
-		if places[w.first]++; w.previous == 0 {
-			firsts = append(firsts, w.first)
-		}
-	}
-	next := uint32(0)
-	for _, first := range h.byKey(firsts) {
-		places[first], next = next, next+places[first]
-	}
-	ranks := spareIndexes.Get(len(h.writes))[:len(h.writes)]
-	for i := range h.writes {
-		place := &places[h.writes[i].first]
-		ranks[*place] = uint32(i)
-		*place++
-	}
-	return ranks
-}
-
 // Row is the last that was written to a key.
 type Row struct {
 	Key, Value []byte

@@ -137,12 +137,12 @@ func TestRowsAndJournalsComeInTheOrderOfTheirKeys(t *testing.T) {
 			table.Put([]byte(k), nil)
 			table.Append(k, shard.Link{Position: positions[k]})
 		}
-		table.View()
+		view := table.View()
 		var rows, subjects []string
 		for row := range table.Rows('q') {
 			rows = append(rows, string(row.Key))
 		}
-		for subject, journal := range table.Journals() {
+		for subject, journal := range view.Journals(0, view.Count()) {
 			subjects = append(subjects, string(subject))
 			require.Len(t, journal.Links, int(positions[string(subject)]))
 			require.True(t, slices.IsSorted(journal.Ranks))

@@ -118,6 +118,15 @@ const (
 	entryOffset = hashOffset + len(chain.Hash{})
 )
 
+// expectEntry starts to fetch an entry's subject, position and hash, or its bytes too.
+func (b blocks) expectEntry(w *write, whole bool) {
+	size := int(w.keyBytes) + entryOffset
+	if whole {
+		size = int(w.keyBytes + w.valueBytes)
+	}
+	prefetch.Bytes(b.at(w.at)[:size])
+}
+
 func (b blocks) link(w *write) shard.Link {
 	value := b.value(w)
 	return shard.Link{Position: binary.LittleEndian.Uint64(value), Hash: chain.Hash(value[hashOffset:]), Entry: value[entryOffset:]}

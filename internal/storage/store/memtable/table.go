@@ -36,6 +36,8 @@ type Table struct {
 	end       ref
 	bytes     int
 	discarded []Span
+
+	entryBytes int64
 }
 
 // Span is the keys from one up to another, which is left out.
@@ -172,6 +174,7 @@ func (t *Table) KeepDiscarded() { t.discarded = nil }
 // Append extends a subject's journal.
 func (t *Table) Append(subject string, link shard.Link) {
 	_, room := add(t, t.entries, subject, hashmap.OfString(subject), entryOffset+len(link.Entry))
+	t.entryBytes += int64(len(room))
 	binary.LittleEndian.PutUint64(room, link.Position)
 	copy(room[hashOffset:], link.Hash[:])
 	copy(room[entryOffset:], link.Entry)

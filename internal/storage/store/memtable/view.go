@@ -23,12 +23,14 @@ type View struct {
 	Table   *Table
 	limit   ref
 	entries int
+
+	entryBytes int64
 }
 
 // View returns the table as it stands. Only the writer may ask.
 func (t *Table) View() View {
 	t.settle()
-	return View{t, t.end, len(t.entries.writes)}
+	return View{t, t.end, len(t.entries.writes), t.entryBytes}
 }
 
 // Live returns a view that follows every write, for the writer alone.
