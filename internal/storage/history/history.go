@@ -72,6 +72,8 @@ type Keeper struct {
 	// lostAt has the uptime at which each segment was last found to have no copy.
 	lostAt sync.Map
 
+	buffers buffers
+
 	sealing, fetching, sending throttle
 	followsFloors              sync.Once
 
@@ -91,6 +93,7 @@ type Keeper struct {
 // Start makes the keeper the store's way to segments that are elsewhere.
 func Start(cfg Config) *Keeper {
 	k := &Keeper{Config: cfg, folder: cfg.Store.Segments(), tasks: syncx.NewGroup(), surveys: map[uint32]*survey{}, disputed: map[segment.Info]bool{}, handovers: map[uint32]handover{}, floors: map[uint32]savedFloor{}}
+	k.buffers = make(buffers, mostSealers)
 	k.peers.init(cfg.Dial)
 	k.repair = repair{under: map[segment.Info]bool{}, failed: map[segment.Info]failure{}, urgent: lane{due: syncx.NewBell()}, archived: lane{due: syncx.NewBell()}}
 	k.sealing.init(cfg.Clock, cfg.Replicas.SavesAreSlow)

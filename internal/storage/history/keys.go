@@ -141,8 +141,8 @@ func (k *Keeper) offerCut(ctx context.Context, w *keyWork, g shard.KeyGeneration
 	if !g.AwaitsSeal() || w.cut.files != nil {
 		return nil
 	}
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
+	buffer := k.buffers.get()
+	defer k.buffers.put(buffer)
 	cut, err := w.State().BuildKeys(buffer, k.pacer(ctx), k.folder.Keep)
 	if err != nil {
 		return err

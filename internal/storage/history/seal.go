@@ -74,7 +74,9 @@ func (k *Keeper) seal(ctx context.Context) {
 	defer look.Stop()
 	for timed := true; ; {
 		k.sealing.bound(leastSealRate+overIntake*intake.rate(k.Store.Intake(), k.Clock.Uptime()), mostRate)
-		s.assign(ctx, timed)
+		if s.assign(ctx, timed); timed && intake.lately < float64(k.Store.SegmentBytes()) {
+			k.buffers.get() // A calm server gives them up.
+		}
 		if !syncx.Sleep(ctx, assignEvery) {
 			return
 		}
@@ -254,13 +256,29 @@ func (k *Keeper) unmade(state *store.Shard) (next segment.Info, found bool) {
 	}
 }
 
-// buffers keep a busy server's files from the collector, and are given up by an idle one.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+// buffers keep a busy server's files from the collector. A sync.Pool would lose most of them between uses.
+type buffers chan *[]byte
+
+func (b buffers) get() *[]byte {
+	select {
+	case spare := <-b:
+		return spare
+	default:
+		return new([]byte)
+	}
+}
+
+func (b buffers) put(spare *[]byte) {
+	select {
+	case b <- spare:
+	default:
+	}
+}
 
 // build lends use the file that it makes.
 func (k *Keeper) build(ctx context.Context, state *store.Shard, after, through uint64, use func(segment.File, segment.Sum) error) error {
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
+	buffer := k.buffers.get()
+	defer k.buffers.put(buffer)
 	file, sum, err := state.Build(after, through, *buffer, k.pacer(ctx))
 	if err != nil {
 		return err

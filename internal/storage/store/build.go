@@ -35,8 +35,8 @@ func (s *Shard) Build(after, through uint64, buffer []byte, pause func(bytes int
 	sources, err := now.sources(d, after, through)
 	if err == nil {
 		// Go cannot interrupt the copying of a buffer that grows, so its collector would stop the whole server for that long.
-		if room := int(s.store.SegmentBytes()) * 3 / 2; cap(buffer) < room {
-			buffer = make([]byte, 0, room)
+		if room := int(now.sizeOf(after, through, s.store.SegmentBytes())); cap(buffer) < room {
+			buffer = make([]byte, 0, room+room/4)
 		}
 		w, added, size := segment.NewWriter(s.id, after, through, buffer), uint64(0), 0
 		err = merge(sources, func(subject []byte, entries []segment.Entry) bool {
@@ -62,6 +62,14 @@ func (s *Shard) Build(after, through uint64, buffer []byte, pause func(bytes int
 		return file, sum, s.fail(err)
 	}
 	return file, sum, stopped
+}
+
+// sizeOf estimates the bytes of the entries after one number, through another, for a segment that usually has so many.
+func (s *state) sizeOf(after, through uint64, usual int64) int64 {
+	if through <= s.beforeActive {
+		return usual + usual/4
+	}
+	return min(s.bytesAfter(after)-s.bytesAfter(through), 2*usual)
 }
 
 // entrySource gives the entries of one checkpoint or table, in order of subject and position, some of one subject at a time.
