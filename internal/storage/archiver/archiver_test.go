@@ -101,6 +101,7 @@ func (s *site) local(server string) (infos []segment.Info, bytes int64) {
 
 func (s *site) awaitLevelling() {
 	s.T.Helper()
+	time.Sleep(2 * time.Second) // The status may lack a segment that was due, or has just been sealed.
 	s.Await("each disk to be within its limit", func(status *tesselv1.SiteStatus) bool {
 		return len(status.Problems) == 0 && status.Archive.GetArchivedSegments() > 0 && status.Archive.WaitingSegments == 0 &&
 			!slices.ContainsFunc(s.Servers(), func(server string) bool {
@@ -337,6 +338,7 @@ func TestARestoreWritesOverNoSoundObject(t *testing.T) {
 		s.write(20)
 		s.awaitLevelling()
 		kept, _ := s.local("s1")
+		s.requireArchived(kept)
 		file := s.Backup()
 		s.Kill(s.Servers()...)
 		clear(s.Disks)
