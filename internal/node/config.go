@@ -60,6 +60,8 @@ type Config struct {
 	foundShards *atomic.Int32
 	// LogBudget is how many bytes of Raft log a server keeps. Zero means the default.
 	LogBudget int64
+	// PacksAll is as in multiraft.Config.
+	PacksAll bool
 	// CopyRate is how many bytes a second a server spends on copies of shards. Zero means the default.
 	CopyRate int
 	// SegmentBytes is how many bytes of a shard's entries are sealed at a time. Zero means the default.

@@ -135,6 +135,8 @@ type Config struct {
 	KeepsFormat6 func() bool
 	// MayPack, if set, says that every server can read packed proposals, for good. It must be cheap.
 	MayPack func() bool
+	// PacksAll has a leader pack whatever shrinks at all, however calm it is. That costs cores and gains little, so it is for tests. See journal/packed-proposals.md.
+	PacksAll bool
 	// Crowded, if set, says that other processes need the cores. Any goroutine may call it.
 	Crowded func() bool
 	// CopyRate is how many bytes a second the server's copies may move, in and out together. Zero means 64 MiB.

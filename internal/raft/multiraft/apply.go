@@ -116,7 +116,7 @@ func (a *applier) report() {
 	}
 }
 
-// applyQueued gives the machine everything that has gathered, in one call.
+// applyQueued gives the machine everything that has gathered, in as few calls as it may.
 func (a *applier) applyQueued() error {
 	g, jobs := a.group, a.take()
 	if len(jobs) == 0 {
@@ -142,15 +142,33 @@ func (a *applier) apply(batch *applyBatch) error {
 	if batch.through.Index <= a.mark.Index {
 		return nil
 	}
-	if err := a.feed(batch.entries, batch.through); err != nil {
-		if g.ctx.Err() == nil {
-			g.engine.fail(fmt.Errorf("apply to group %d: %w", g.log.id, err))
+	for rest := batch.entries; a.mark.Index < batch.through.Index; {
+		count, through := fitting(rest), batch.through
+		if count < len(rest) {
+			through = rest[count-1].Through
 		}
-		return err
+		if err := a.feed(rest[:count], through); err != nil {
+			if g.ctx.Err() == nil {
+				g.engine.fail(fmt.Errorf("apply to group %d: %w", g.log.id, err))
+			}
+			return err
+		}
+		clear(rest[:count])
+		rest, a.mark = rest[count:], through
+		g.published.applied.Store(a.mark.Index)
 	}
-	a.mark = batch.through
-	g.published.applied.Store(a.mark.Index)
 	return nil
+}
+
+// fitting counts the first entries that one call of a machine may take. Raft's own bound counts them packed.
+func fitting(entries []Entry) int {
+	bytes := 0
+	for i := range entries {
+		if bytes += unpackedSize(entries[i].Data); bytes > maxApplyingBytes && i > 0 {
+			return i
+		}
+	}
+	return len(entries)
 }
 
 func (a *applier) feed(entries []Entry, through Mark) error {

@@ -91,6 +91,9 @@ type state struct {
 
 // listMachine appends each entry to a list.
 type listMachine struct {
+	// largestCall is the most bytes that one call of Apply was given.
+	largestCall int
+
 	node    *node
 	history *history
 
@@ -126,8 +129,10 @@ func (m *listMachine) Apply(entries []Entry, through Mark) error {
 	err := m.node.reach("apply")
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	byIndex := map[uint64]string{}
+	byIndex, bytes := map[uint64]string{}, 0
 	for _, e := range entries {
+		bytes += len(e.Data)
+		m.largestCall = max(m.largestCall, bytes)
 		if e.Index <= m.current.Mark.Index || e.Index > through.Index {
 			err = fmt.Errorf("entry %d is outside (%d, %d]", e.Index, m.current.Mark.Index, through.Index)
 		}

@@ -37,7 +37,7 @@ type packer struct {
 func (e *Engine) reviewPacking() {
 	p, written := &e.packer, uint64(e.store.wal.End())+e.store.savings.total
 	busy := p.written > 0 && (written-p.written)*uint64(time.Second/tickInterval) >= p.from
-	p.on, p.written = busy && e.config.MayPack != nil && e.config.MayPack(), written
+	p.on, p.written = (busy || e.config.PacksAll) && e.config.MayPack != nil && e.config.MayPack(), written
 }
 
 func isPacked(data []byte) bool { return len(data) > 0 && data[0] == 0 }
@@ -45,7 +45,11 @@ func isPacked(data []byte) bool { return len(data) > 0 && data[0] == 0 }
 // pack may put its result at the start of room, over the proposal.
 func (g *Group) pack(proposal, room []byte) []byte {
 	p, l := &g.engine.packer, &g.leading
-	if !p.on || len(proposal) < leastPacked || len(proposal) > mostProposalRoom {
+	least, saving := leastPacked, len(proposal)/worthPacking
+	if g.engine.config.PacksAll {
+		least, saving, l.unpacked = 0, 1, 0
+	}
+	if !p.on || len(proposal) < least || len(proposal) > mostProposalRoom {
 		return proposal
 	}
 	if l.unpacked > 0 {
@@ -53,7 +57,7 @@ func (g *Group) pack(proposal, room []byte) []byte {
 		return proposal
 	}
 	packed, err := minlz.Encode(p.room[:cap(p.room)], proposal, minlz.LevelFastest)
-	if p.room = packed; err != nil || len(packed) > len(proposal)-len(proposal)/worthPacking {
+	if p.room = packed; err != nil || len(packed) > len(proposal)-saving {
 		l.unpacked = packRest
 		return proposal
 	}
@@ -82,10 +86,17 @@ func unpackAll(entries []Entry) (err error) {
 
 // weightOf is an entry's size once it is unpacked. Limits go by that, since it is what costs memory, time and room.
 func weightOf(e *raftpb.Entry) int {
-	if data := e.GetData(); e.GetType() == raftpb.EntryNormal && isPacked(data) {
+	if e.GetType() == raftpb.EntryNormal {
+		return unpackedSize(e.GetData())
+	}
+	return len(e.GetData())
+}
+
+func unpackedSize(data []byte) int {
+	if isPacked(data) {
 		if size, err := minlz.DecodedLen(data); err == nil {
 			return size
 		}
 	}
-	return len(e.GetData())
+	return len(data)
 }

@@ -119,3 +119,20 @@ func TestProposalsArePackedOnlyWhileTheLogGrowsFast(t *testing.T) {
 		require.False(t, packed())
 	})
 }
+
+func TestABacklogOfEntriesThatPackWellIsUnpackedALittleAtATime(t *testing.T) {
+	const size = maxApplyingBytes / 4
+	simulate(t, options{packs: true}, func(cl *cluster) {
+		packAtAnyRate(cl)
+		turn := cl.node(c).group(0).applier.turn
+		turn <- struct{}{}
+		cl.write(0, 12, size)
+		<-turn
+		cl.converge()
+		m := cl.node(c).machine(0)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		require.GreaterOrEqual(t, m.largestCall, 2*size)
+		require.LessOrEqual(t, m.largestCall, maxApplyingBytes)
+	})
+}

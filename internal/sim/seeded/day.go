@@ -29,6 +29,8 @@ type Day struct {
 	LogBudget int64
 	// SegmentBytes is tiny on most days, so that faults meet every stage of sealing and repair.
 	SegmentBytes int64
+	// Packs has leaders pack their proposals, as they otherwise do only at loads that no day has.
+	Packs bool
 	// CacheBytes, if set, is dealt out to the servers in turn. Their rows are then compared at the end.
 	CacheBytes  []int64
 	HistoryWait time.Duration
@@ -56,7 +58,7 @@ type Mischief struct {
 func (d *Day) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s# %d shards, log budget %d, latency %v, flush %v, lease %v\n", d.Scenario, d.Shards, d.LogBudget, d.Latency, d.Flush, d.Lease)
-	fmt.Fprintf(&text, "# segments of %d bytes, history waits %v\n", d.SegmentBytes, d.HistoryWait)
+	fmt.Fprintf(&text, "# segments of %d bytes, history waits %v, packs %v\n", d.SegmentBytes, d.HistoryWait, d.Packs)
 	fmt.Fprintf(&text, "# extras: %v\n", d.Extras)
 	if d.has(Archive) {
 		fmt.Fprintf(&text, "# local history %d, continuous backup %v\n", d.LocalHistory, d.ContinuousBackup)

@@ -42,6 +42,7 @@ func Draw(seed uint64, allowed []Extra) *Day {
 	a.day.Flush = pick(a.dice, 100*time.Microsecond, time.Millisecond, 8*time.Millisecond)
 	history := newDice(seed, forHistory)
 	a.day.SegmentBytes, a.day.HistoryWait = pick[int64](history, 1<<10, 2<<10, 4<<10, 16<<10, 0), pick(history, time.Second, 35*time.Second, 0)
+	a.day.Packs = pick(history, false, false, true)
 	a.line("seed: %d\nduration: %v", seed, a.duration)
 	if a.drawExtras(allowed); a.day.has(Labels) && !a.day.has(Upgrade) {
 		a.line("labels: true")

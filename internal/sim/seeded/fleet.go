@@ -73,7 +73,7 @@ func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
 
 func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	cfg.Shards, cfg.LogBudget, cfg.APIListen = f.day.Shards, f.day.LogBudget, cfg.Name+":2"
-	cfg.SegmentBytes, cfg.HistoryWait = f.day.SegmentBytes, f.day.HistoryWait
+	cfg.SegmentBytes, cfg.HistoryWait, cfg.PacksAll = f.day.SegmentBytes, f.day.HistoryWait, f.day.Packs
 	if f.day.has(Upgrade) {
 		cfg.FoundsAt = version.Oldest
 	}
