@@ -32,7 +32,7 @@ import (
 var (
 	benchSteps    = flag.Int("steps", 10_000_000, "steps that BenchmarkLayout saves")
 	benchSubjects = flag.Int("subjects", 200_000, "subjects that it spreads them over")
-	benchWork     = flag.String("work", "steps", "steps; ids, which the caller chose; commitments, each opened and settled; keys, each claimed; or vehicles, which report in VDA 5050")
+	benchWork     = flag.String("work", "steps", "steps; ids, which the caller chose; commitments, each opened and settled; keys, each claimed; due, steps that set a due time beside two labels; or vehicles, which report in VDA 5050")
 	benchEvent    = flag.Int("event", 200, "bytes in each event")
 	benchBatch    = flag.Int("batch", 200, "steps in each batch")
 	benchSeal     = flag.Bool("seal", true, "seal the entries, as one replica does")

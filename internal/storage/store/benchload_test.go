@@ -130,7 +130,13 @@ func (l *load) batch(shard int, work string, next func() int) *pb.Batch {
 			l.next.Commands = append(l.next.Commands, l.encode(l.claim))
 		}
 		l.eventBytes += len(l.entry.Events[0].Data)
-		l.add(shard, subject, &tesselv1.Entry{Request: request, Events: l.entry.Events, Commitments: changes})
+		entry := &tesselv1.Entry{Request: request, Events: l.entry.Events, Commitments: changes}
+		if *benchWork == "due" {
+			if entry.Due = (&tesselv1.Due{By: &timestamppb.Timestamp{Seconds: 2e9 + int64(l.steps/1000)}}); l.tip(shard, subject).position == 0 {
+				entry.Labels = []*tesselv1.Label{{Name: "state", Value: "waiting"}, {Name: "vessel", Value: strconv.Itoa(subject % 200)}}
+			}
+		}
+		l.add(shard, subject, entry)
 	}
 	return &l.next
 }
