@@ -32,6 +32,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 ## Storage
 
 - [The journal's layout](journal-layout.md): tapes, against a key for each entry.
+- [Sealing from memory](sealing-from-memory.md): keeping most entries off the entry log, with no change of format.
 - [Sealed history](sealed-history.md): segments, their codec and who makes them.
 - [Sorted runs](sorted-runs.md): ids, keys and commitments that pile up.
 - [Cliffs](cliffs.md): filters, copies, restores, drains and searches on an old site.

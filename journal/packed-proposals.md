@@ -23,7 +23,7 @@ Zeroing the log's first 512 MiB comes on top, once. The benchmark's event is 200
 | Each server compresses its log's batches | 15% | Three times the work, and records are read by their positions. |
 | **The leader compresses each large proposal** | 15%, and 40% on links | |
 
-Only the last was built. MinLZ leaves 57% of a proposal of commitments, and 77% of one of plain steps. Packing and unpacking took 2.7% of a profile of commitments, so this is a trade of cores for bytes.
+Only the last was built then. [Sealing from memory](sealing-from-memory.md) came later, without cuts by the leader. MinLZ leaves 57% of a proposal of commitments, and 77% of one of plain steps. Packing and unpacking took 2.7% of a profile of commitments, so this is a trade of cores for bytes.
 
 `tessel bench --local --server-cores 4 --concurrency 16384 --warmup 3s --duration 22s`, in turn. In the runs marked *, the machine's host withheld 0.5 to 1.5 cores.
 
@@ -38,7 +38,9 @@ Two runs do not prove the gain in rate, and the runs with packing also had fewer
 After one that does not, the next 32 are not tried.
 
 The engine's own limits on entries in flight, unapplied or being caught up still count the unpacked size, which a block's header gives. Otherwise a proposal of zeros could take a thousand times its share of memory.
-Raft's two, `MaxCommittedSizePerReady` and `MaxInflightBytes`, count packed bytes. So by reading, a replay of very repetitive entries may unpack up to the log's budget at once. That was not tried.
+Raft's two count packed bytes. With `MaxCommittedSizePerReady` that let a stalled applier gather any amount and then unpack it at once: a test gave one call 2.9 MB, against a bound of 1 MiB.
+Entries now wait packed, and the applier unpacks 1 MiB at a time. A forced recovery still takes its entries in one call, since no mark between them may become durable.
+`MaxInflightBytes` is rightly packed: it bounds a link's queue and a flush, and a follower refuses entries by its own backlog, which is unpacked.
 The unpacked size also goes for the log's budget. At first it did not, and a log of entries that pack well would have taken many times as long to catch up from.
 Proposals over 1 MiB go as they are, so the loop is never held for long. Backups hold unpacked batches.
 
@@ -49,5 +51,5 @@ The runs above packed at any rate. That version also broke three tests, which fi
 | --- | --- |
 | A failover, a return, a power cut, witnesses, a continuous backup's reads | `multiraft.TestALargeProposalIsStoredPackedAndReadWhole` |
 | An unfinished upgrade | The same, which packs nothing then; `test/release` |
-| A restore, an abandonment, a move, a tractor's upload | The seeded days passed while leaders packed at any rate. They are now too calm to pack, and no lasting test has these. |
+| A restore, an abandonment, a move, a tractor's upload | A third of the seeded days, whose leaders pack whatever shrinks (`PacksAll`). Servers leave that off: on a calm site it would spend cores on bytes that nobody lacks. |
 | The rest | A machine is given the same bytes as before. |

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -21,7 +22,7 @@ func (s *Store) Intake() int64 { return s.memory.intake.Load() }
 
 // earlySegmentBytes is the least that is sealed in place of a checkpoint.
 func (s *Store) earlySegmentBytes() int64 {
-	return min(max(s.SegmentBytes()/2, leastSegmentBytes), s.SegmentBytes())
+	return cmp.Or(s.config.SegmentBytes, max(s.SegmentBytes()/2, leastSegmentBytes))
 }
 
 // bytesAfter estimates the size of the entries after a number, by those in the active table.

@@ -1,5 +1,5 @@
 // Package store keeps the state of all of a server's shards. Apply writes only to
-// memory. Now and then a shard writes a checkpoint: its new entries go to the end of
+// memory. Now and then a shard writes a checkpoint: its unsealed entries go to the end of
 // its entry log, their index onto a slip, and its rows into a Pebble database that all
 // shards share. Slips are filed in that database once they have gathered. The Raft
 // log is the only log: after a crash a shard is as it was at its last checkpoint,
