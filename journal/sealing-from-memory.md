@@ -37,5 +37,5 @@ No format changes. A head lists the entries that were left out as a chunk before
 | Readers, feeds, copies and restarts | `store.TestJournalsAndFeedsAreTheSameWhereverSealsAndCheckpointsFall` |
 | A failover, a move, a tractor, a restore, an abandonment, an archive | The seeded days. Four in five have tiny segments, which take the same path. |
 | Expired history | The tests of `storage/expiry` |
-| An unfinished upgrade | `test/release`, which goes back to version 6 with segments of 4 KiB |
+| An unfinished upgrade | `test/release`, which goes back to version 6 on real processes, with segments of 64 KiB |
 | The rest | No rule, verdict or row changes. |
