@@ -199,6 +199,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 - [Other interfaces](other-interfaces.md): JSON, HTTP and timers.
 - [The fleet's cost](fleet-cost.md): the whole fleet on one machine.
 - [Separate machines](separate-machines.md): every run, with its commit.
+- [A terminal on separate machines](a-terminal-apart.md): its storm and drain, and ten times its load.
 - [Twenty servers](twenty-servers.md): a large site on one machine.
 - [Other systems](peer-benchmark.md): a comparison with PostgreSQL, NATS and etcd.
 

@@ -37,11 +37,20 @@ The machine was busy throughout, so the ninth of a core was worth more in some r
 HTTP and unary calls were never held back. They are now refused while the server has over a second's work on full cores, and they have more than one stream's share in flight. So a light caller is served beside a flood on streams.
 With 2,400 HTTP callers on the same servers, 17,202 requests were refused and 1,769 saved, and the site was calm 1.2 s after them.
 
+That refused a light HTTP caller with the flood. So lone requests are now counted by caller, in a fixed table, and a full server still takes 32 from callers who have at most 8 in flight.
+The 32 bound a flood from thousands of addresses, in which every caller looks light. This is one run of each, with the flood from one address and the probe from another:
+
+| | Probes saved, of 68 | Refused | No answer in 5 s | Median answer, s | The flood: saved, refused |
+| --- | --- | --- | --- | --- | --- |
+| Callers not told apart | 2 | 65 | 1 | 0.6 | 1,343, 19,389 |
+| Counted by caller | 52 | 0 | 16 | 3.4 | 1,243, 19,463 |
+
 ## Still wrong
 
-- In that flood only 28 settled within 2 s, and no probe did. Reading and refusing 1,000 HTTP requests a second takes much of a ninth of a core, and lone callers are not told apart.
+- In that flood no probe settles within 2 s. Reading and refusing 1,000 HTTP requests a second takes much of a ninth of a core, and a refusal alone waits 0.6 s for it.
+  Holding the flood's refusals back for seconds would slow callers who wait for them, and no others. It was not built, since a refusal should be quick.
 - The first crowd is still 1 to 3 s of work there, so probes were late for the first 4 s.
 - A load that is already queued, such as timers, wakes and messages, has [its own pace](callers-first.md), and costly handlers [theirs](costly-requests-for-many-subjects.md). Their two known issues stand.
 
-**Tests.** `gateway.TestAStarvedServerTakesUnderASecondsWork`, `TestAStarvedServerRefusesLoneRequestsBeyondTheirShare`, `TestAQuickServerTakesABurstWithinTwoRoundTripsAndABusyOneAtOnce`.
+**Tests.** `gateway.TestAStarvedServerTakesUnderASecondsWork`, `TestAStarvedServerRefusesLoneRequestsBeyondTheirShare`, `TestAFloodOfLoneRequestsLeavesRoomForLightCallers`, `TestAQuickServerTakesABurstWithinTwoRoundTripsAndABusyOneAtOnce`.
 Two older tests of the crowd's size stated the floors, and now state these.

@@ -41,7 +41,9 @@ func (s *service) submit(from *caller, sent *tesselv1.SendBatch) {
 	first, waits := 0, s.settlements.Batch(s.cutFor(from))
 	var behind *tesselv1.Refusal
 	if from.alone {
-		behind = s.crowd.refuse(&s.load)
+		if behind = s.crowd.refuse(&s.load); behind != nil && s.lone.spare(from) {
+			behind = nil
+		}
 	}
 	startUpTo := func(end int) {
 		requests := sent.Requests[first:end]

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -165,4 +166,33 @@ func TestRequestsThatAreNoSlowerThanTheRestKeepTheirStreamWaiting(t *testing.T) 
 		answer(1)
 		require.Zero(t, stream.open())
 	})
+}
+
+func TestAFloodOfLoneRequestsLeavesRoomForLightCallers(t *testing.T) {
+	var lone loneCallers
+	var spared []*caller
+	send := func(name string) bool {
+		from := &caller{digest: callerDigest("name", name)}
+		lone.enter(from)
+		if lone.spare(from) {
+			spared = append(spared, from)
+		} else {
+			lone.leave(from)
+		}
+		return from.spared
+	}
+	for range 2400 {
+		send("flood")
+	}
+	require.Len(t, spared, lightRequests)
+	require.True(t, send("light"))
+
+	for i := range 2400 {
+		send(fmt.Sprint("one of many ", i))
+	}
+	require.Len(t, spared, sparedRequests, "many light callers are a flood too")
+	for _, from := range spared {
+		lone.leave(from)
+	}
+	require.True(t, send("flood"), "it has nothing in flight now")
 }

@@ -31,6 +31,8 @@ func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 	req.Retry = req.Retry || lane.IsNew(req) // Only a client's stream brings such a name for the first time.
 	answer := make(chan *tesselv1.Receipt, 1)
 	from := &caller{digest: connOf(ctx).caller(), alone: true, answer: func(_ []uint64, replies []reply.Reply) { answer <- replies[0].Receipt }}
+	s.lone.enter(from)
+	defer s.lone.leave(from)
 	s.submit(from, &tesselv1.SendBatch{Requests: []*tesselv1.SendRequest{req}, Tags: []uint64{0}})
 	var receipt *tesselv1.Receipt
 	select {
@@ -69,6 +71,8 @@ type caller struct {
 	// alone is set for a call with one request. answered is then taken by its receipt or by its deadline, whichever is first.
 	alone    bool
 	answered atomic.Bool
+	// spared says that it counts among the few that a full server takes from light callers.
+	spared bool
 	// answer takes receipts, with the tags of their whole batch. It must not block.
 	answer func(tags []uint64, replies []reply.Reply)
 }

@@ -35,6 +35,7 @@ type service struct {
 	load           load
 	feeds          load
 	crowd          *crowd
+	lone           loneCallers
 	polls          *polls
 	monitor        *Monitor
 	backup         TakeBackup
