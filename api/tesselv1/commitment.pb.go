@@ -253,6 +253,58 @@ func (Basis) EnumDescriptor() ([]byte, []int) {
 	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{3}
 }
 
+type Stop_Answer int32
+
+const (
+	// It is sent again.
+	Stop_UNANSWERED Stop_Answer = 0
+	// The outside system will stop the work if it can, and report how that has ended.
+	Stop_HEARD Stop_Answer = 1
+	// The outside system says that it cannot stop the work.
+	Stop_REFUSED Stop_Answer = 2
+)
+
+// Enum value maps for Stop_Answer.
+var (
+	Stop_Answer_name = map[int32]string{
+		0: "UNANSWERED",
+		1: "HEARD",
+		2: "REFUSED",
+	}
+	Stop_Answer_value = map[string]int32{
+		"UNANSWERED": 0,
+		"HEARD":      1,
+		"REFUSED":    2,
+	}
+)
+
+func (x Stop_Answer) Enum() *Stop_Answer {
+	p := new(Stop_Answer)
+	*p = x
+	return p
+}
+
+func (x Stop_Answer) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Stop_Answer) Descriptor() protoreflect.EnumDescriptor {
+	return file_tessel_v1_commitment_proto_enumTypes[4].Descriptor()
+}
+
+func (Stop_Answer) Type() protoreflect.EnumType {
+	return &file_tessel_v1_commitment_proto_enumTypes[4]
+}
+
+func (x Stop_Answer) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Stop_Answer.Descriptor instead.
+func (Stop_Answer) EnumDescriptor() ([]byte, []int) {
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{1, 0}
+}
+
 type Wait_Cause int32
 
 const (
@@ -324,11 +376,11 @@ func (x Wait_Cause) String() string {
 }
 
 func (Wait_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tessel_v1_commitment_proto_enumTypes[4].Descriptor()
+	return file_tessel_v1_commitment_proto_enumTypes[5].Descriptor()
 }
 
 func (Wait_Cause) Type() protoreflect.EnumType {
-	return &file_tessel_v1_commitment_proto_enumTypes[4]
+	return &file_tessel_v1_commitment_proto_enumTypes[5]
 }
 
 func (x Wait_Cause) Number() protoreflect.EnumNumber {
@@ -337,7 +389,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{6, 0}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Commitment is an outside action that a subject owes, or owed.
@@ -414,7 +466,9 @@ type Commitment struct {
 	// Set once the outside system has accepted the work under the present key. It stays through a doubt and a settlement.
 	Acceptance *Acceptance `protobuf:"bytes,61,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
 	// The last report that matched no saved release, and so settled nothing. Its data is not kept.
-	StrayReport   *OutsideReport `protobuf:"bytes,62,opt,name=stray_report,json=strayReport,proto3" json:"stray_report,omitempty"`
+	StrayReport *OutsideReport `protobuf:"bytes,62,opt,name=stray_report,json=strayReport,proto3" json:"stray_report,omitempty"`
+	// With cancel_requested: how the outside system has answered the stop of its work, or why it has not.
+	Stop          *Stop `protobuf:"bytes,63,opt,name=stop,proto3" json:"stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +769,93 @@ func (x *Commitment) GetStrayReport() *OutsideReport {
 	return nil
 }
 
+func (x *Commitment) GetStop() *Stop {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+// Stop is the last recorded try at telling the outside system to give up cancelled work. It settles nothing.
+type Stop struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Answer Stop_Answer            `protobuf:"varint,1,opt,name=answer,proto3,enum=tessel.v1.Stop_Answer" json:"answer,omitempty"`
+	// The release that it named.
+	Call *Release `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	// It was sent in a doubt, with the work not known to be accepted. It may have overtaken the call, so an acceptance needs another.
+	InDoubt bool `protobuf:"varint,3,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// The host that sent it.
+	By            string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stop) Reset() {
+	*x = Stop{}
+	mi := &file_tessel_v1_commitment_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stop) ProtoMessage() {}
+
+func (x *Stop) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_commitment_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
+func (*Stop) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Stop) GetAnswer() Stop_Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return Stop_UNANSWERED
+}
+
+func (x *Stop) GetCall() *Release {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *Stop) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Stop) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Stop) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Acceptance is the outside system's last word that it is at work on a long action.
 type Acceptance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -733,7 +874,7 @@ type Acceptance struct {
 
 func (x *Acceptance) Reset() {
 	*x = Acceptance{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[1]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +886,7 @@ func (x *Acceptance) String() string {
 func (*Acceptance) ProtoMessage() {}
 
 func (x *Acceptance) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[1]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +899,7 @@ func (x *Acceptance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acceptance.ProtoReflect.Descriptor instead.
 func (*Acceptance) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{1}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Acceptance) GetBy() string {
@@ -810,7 +951,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[2]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +963,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[2]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +976,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{2}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Token) GetRelease() *Release {
@@ -880,7 +1021,7 @@ type OutsideReport struct {
 
 func (x *OutsideReport) Reset() {
 	*x = OutsideReport{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[3]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1033,7 @@ func (x *OutsideReport) String() string {
 func (*OutsideReport) ProtoMessage() {}
 
 func (x *OutsideReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[3]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1046,7 @@ func (x *OutsideReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutsideReport.ProtoReflect.Descriptor instead.
 func (*OutsideReport) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{3}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OutsideReport) GetToken() *Token {
@@ -999,7 +1140,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[4]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1152,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[4]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1165,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{4}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Promise) GetAction() string {
@@ -1151,7 +1292,7 @@ type UndatedTimes struct {
 
 func (x *UndatedTimes) Reset() {
 	*x = UndatedTimes{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1304,7 @@ func (x *UndatedTimes) String() string {
 func (*UndatedTimes) ProtoMessage() {}
 
 func (x *UndatedTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1317,7 @@ func (x *UndatedTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndatedTimes.ProtoReflect.Descriptor instead.
 func (*UndatedTimes) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{5}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UndatedTimes) GetMade() *Uptime {
@@ -1209,7 +1350,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1362,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1375,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{6}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Wait) GetCause() Wait_Cause {
@@ -1277,7 +1418,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[7]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1430,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[7]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1443,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Release) GetRun() uint64 {
@@ -1346,7 +1487,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[8]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1499,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[8]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1512,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settlement) GetState() CommitmentState {
@@ -1445,6 +1586,7 @@ type CommitmentChange struct {
 	//	*CommitmentChange_Accept
 	//	*CommitmentChange_StrayReport
 	//	*CommitmentChange_DatedUnixMs
+	//	*CommitmentChange_Stop
 	Change isCommitmentChange_Change `protobuf_oneof:"change"`
 	// With accept, settle or contradict: that of the outside system's report.
 	Token *Token `protobuf:"bytes,18,opt,name=token,proto3" json:"token,omitempty"`
@@ -1479,7 +1621,7 @@ type CommitmentChange struct {
 
 func (x *CommitmentChange) Reset() {
 	*x = CommitmentChange{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[9]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1633,7 @@ func (x *CommitmentChange) String() string {
 func (*CommitmentChange) ProtoMessage() {}
 
 func (x *CommitmentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[9]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1646,7 @@ func (x *CommitmentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitmentChange.ProtoReflect.Descriptor instead.
 func (*CommitmentChange) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitmentChange) GetId() string {
@@ -1663,6 +1805,15 @@ func (x *CommitmentChange) GetDatedUnixMs() int64 {
 		}
 	}
 	return 0
+}
+
+func (x *CommitmentChange) GetStop() *Stop {
+	if x != nil {
+		if x, ok := x.Change.(*CommitmentChange_Stop); ok {
+			return x.Stop
+		}
+	}
+	return nil
 }
 
 func (x *CommitmentChange) GetToken() *Token {
@@ -1833,6 +1984,10 @@ type CommitmentChange_DatedUnixMs struct {
 	DatedUnixMs int64 `protobuf:"varint,90,opt,name=dated_unix_ms,json=datedUnixMs,proto3,oneof"`
 }
 
+type CommitmentChange_Stop struct {
+	Stop *Stop `protobuf:"bytes,25,opt,name=stop,proto3,oneof"`
+}
+
 func (*CommitmentChange_Open) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_KeyGranted) isCommitmentChange_Change() {}
@@ -1865,6 +2020,8 @@ func (*CommitmentChange_StrayReport) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_DatedUnixMs) isCommitmentChange_Change() {}
 
+func (*CommitmentChange_Stop) isCommitmentChange_Change() {}
+
 // FreshKey replaces a key that the runtime made, under which the action never ran and never will.
 type FreshKey struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1879,7 +2036,7 @@ type FreshKey struct {
 
 func (x *FreshKey) Reset() {
 	*x = FreshKey{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[10]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2048,7 @@ func (x *FreshKey) String() string {
 func (*FreshKey) ProtoMessage() {}
 
 func (x *FreshKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[10]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2061,7 @@ func (x *FreshKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreshKey.ProtoReflect.Descriptor instead.
 func (*FreshKey) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FreshKey) GetOldKey() string {
@@ -1947,7 +2104,7 @@ type Uptime struct {
 
 func (x *Uptime) Reset() {
 	*x = Uptime{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[11]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2116,7 @@ func (x *Uptime) String() string {
 func (*Uptime) ProtoMessage() {}
 
 func (x *Uptime) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[11]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2129,7 @@ func (x *Uptime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uptime.ProtoReflect.Descriptor instead.
 func (*Uptime) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Uptime) GetBoot() uint64 {
@@ -1993,7 +2150,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/trace.proto\"\xb8\f\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/trace.proto\"\xe7\f\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -2041,7 +2198,19 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
 	"acceptance\x18= \x01(\v2\x15.tessel.v1.AcceptanceB\x04\xf8\xf3(\x05R\n" +
 	"acceptance\x12A\n" +
-	"\fstray_report\x18> \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05R\vstrayReport\"\xdc\x01\n" +
+	"\fstray_report\x18> \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05R\vstrayReport\x12-\n" +
+	"\x04stop\x18? \x01(\v2\x0f.tessel.v1.StopB\b\xf8\xf3(\a\x80\xf4(\x01R\x04stop\"\xd9\x01\n" +
+	"\x04Stop\x12.\n" +
+	"\x06answer\x18\x01 \x01(\x0e2\x16.tessel.v1.Stop.AnswerR\x06answer\x12&\n" +
+	"\x04call\x18\x02 \x01(\v2\x12.tessel.v1.ReleaseR\x04call\x12\x19\n" +
+	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\x12\x0e\n" +
+	"\x02by\x18\x04 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"0\n" +
+	"\x06Answer\x12\x0e\n" +
+	"\n" +
+	"UNANSWERED\x10\x00\x12\t\n" +
+	"\x05HEARD\x10\x01\x12\v\n" +
+	"\aREFUSED\x10\x02:\x04\xf8\xf3(\a\"\xdc\x01\n" +
 	"\n" +
 	"Acceptance\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
@@ -2119,7 +2288,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
 	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEcho\x12&\n" +
 	"\vnot_started\x18\xda\x05 \x01(\bB\x04\xf8\xf3(\aR\n" +
-	"notStarted\"\xfd\t\n" +
+	"notStarted\"\xae\n" +
+	"\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -2141,7 +2311,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x0fprior_fulfilled\x18\x16 \x01(\bB\x04\xf8\xf3(\x05H\x00R\x0epriorFulfilled\x125\n" +
 	"\x06accept\x18\x17 \x01(\v2\x15.tessel.v1.AcceptanceB\x04\xf8\xf3(\x05H\x00R\x06accept\x12C\n" +
 	"\fstray_report\x18\x18 \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05H\x00R\vstrayReport\x12*\n" +
-	"\rdated_unix_ms\x18Z \x01(\x03B\x04\xf8\xf3(\aH\x00R\vdatedUnixMs\x12,\n" +
+	"\rdated_unix_ms\x18Z \x01(\x03B\x04\xf8\xf3(\aH\x00R\vdatedUnixMs\x12/\n" +
+	"\x04stop\x18\x19 \x01(\v2\x0f.tessel.v1.StopB\b\xf8\xf3(\a\x80\xf4(\x01H\x00R\x04stop\x12,\n" +
 	"\x05token\x18\x12 \x01(\v2\x10.tessel.v1.TokenB\x04\xf8\xf3(\x05R\x05token\x12.\n" +
 	"\x10report_within_ms\x18\x13 \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12+\n" +
 	"\fkey_spelling\x18K \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vkeySpelling\x12!\n" +
@@ -2206,74 +2377,80 @@ func file_tessel_v1_commitment_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_commitment_proto_rawDescData
 }
 
-var file_tessel_v1_commitment_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tessel_v1_commitment_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tessel_v1_commitment_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_tessel_v1_commitment_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tessel_v1_commitment_proto_goTypes = []any{
 	(Term)(0),                     // 0: tessel.v1.Term
 	(CommitmentState)(0),          // 1: tessel.v1.CommitmentState
 	(Repeat)(0),                   // 2: tessel.v1.Repeat
 	(Basis)(0),                    // 3: tessel.v1.Basis
-	(Wait_Cause)(0),               // 4: tessel.v1.Wait.Cause
-	(*Commitment)(nil),            // 5: tessel.v1.Commitment
-	(*Acceptance)(nil),            // 6: tessel.v1.Acceptance
-	(*Token)(nil),                 // 7: tessel.v1.Token
-	(*OutsideReport)(nil),         // 8: tessel.v1.OutsideReport
-	(*Promise)(nil),               // 9: tessel.v1.Promise
-	(*UndatedTimes)(nil),          // 10: tessel.v1.UndatedTimes
-	(*Wait)(nil),                  // 11: tessel.v1.Wait
-	(*Release)(nil),               // 12: tessel.v1.Release
-	(*Settlement)(nil),            // 13: tessel.v1.Settlement
-	(*CommitmentChange)(nil),      // 14: tessel.v1.CommitmentChange
-	(*FreshKey)(nil),              // 15: tessel.v1.FreshKey
-	(*Uptime)(nil),                // 16: tessel.v1.Uptime
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(*Trace)(nil),                 // 18: tessel.v1.Trace
+	(Stop_Answer)(0),              // 4: tessel.v1.Stop.Answer
+	(Wait_Cause)(0),               // 5: tessel.v1.Wait.Cause
+	(*Commitment)(nil),            // 6: tessel.v1.Commitment
+	(*Stop)(nil),                  // 7: tessel.v1.Stop
+	(*Acceptance)(nil),            // 8: tessel.v1.Acceptance
+	(*Token)(nil),                 // 9: tessel.v1.Token
+	(*OutsideReport)(nil),         // 10: tessel.v1.OutsideReport
+	(*Promise)(nil),               // 11: tessel.v1.Promise
+	(*UndatedTimes)(nil),          // 12: tessel.v1.UndatedTimes
+	(*Wait)(nil),                  // 13: tessel.v1.Wait
+	(*Release)(nil),               // 14: tessel.v1.Release
+	(*Settlement)(nil),            // 15: tessel.v1.Settlement
+	(*CommitmentChange)(nil),      // 16: tessel.v1.CommitmentChange
+	(*FreshKey)(nil),              // 17: tessel.v1.FreshKey
+	(*Uptime)(nil),                // 18: tessel.v1.Uptime
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*Trace)(nil),                 // 20: tessel.v1.Trace
 }
 var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	1,  // 0: tessel.v1.Commitment.state:type_name -> tessel.v1.CommitmentState
-	9,  // 1: tessel.v1.Commitment.promise:type_name -> tessel.v1.Promise
-	12, // 2: tessel.v1.Commitment.release:type_name -> tessel.v1.Release
+	11, // 1: tessel.v1.Commitment.promise:type_name -> tessel.v1.Promise
+	14, // 2: tessel.v1.Commitment.release:type_name -> tessel.v1.Release
 	0,  // 3: tessel.v1.Commitment.unmet:type_name -> tessel.v1.Term
-	13, // 4: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
-	13, // 5: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
-	11, // 6: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
-	13, // 7: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
-	17, // 8: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
-	6,  // 9: tessel.v1.Commitment.acceptance:type_name -> tessel.v1.Acceptance
-	8,  // 10: tessel.v1.Commitment.stray_report:type_name -> tessel.v1.OutsideReport
-	17, // 11: tessel.v1.Acceptance.report_by:type_name -> google.protobuf.Timestamp
-	12, // 12: tessel.v1.Acceptance.call:type_name -> tessel.v1.Release
-	16, // 13: tessel.v1.Acceptance.undated:type_name -> tessel.v1.Uptime
-	12, // 14: tessel.v1.Token.release:type_name -> tessel.v1.Release
-	7,  // 15: tessel.v1.OutsideReport.token:type_name -> tessel.v1.Token
-	1,  // 16: tessel.v1.OutsideReport.state:type_name -> tessel.v1.CommitmentState
-	16, // 17: tessel.v1.OutsideReport.undated:type_name -> tessel.v1.Uptime
-	17, // 18: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
-	2,  // 19: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
-	17, // 20: tessel.v1.Promise.earliest_start:type_name -> google.protobuf.Timestamp
-	17, // 21: tessel.v1.Promise.latest_start:type_name -> google.protobuf.Timestamp
-	10, // 22: tessel.v1.Promise.undated:type_name -> tessel.v1.UndatedTimes
-	18, // 23: tessel.v1.Promise.trace:type_name -> tessel.v1.Trace
-	16, // 24: tessel.v1.UndatedTimes.made:type_name -> tessel.v1.Uptime
-	4,  // 25: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
-	17, // 26: tessel.v1.Wait.since:type_name -> google.protobuf.Timestamp
-	1,  // 27: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
-	3,  // 28: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
-	9,  // 29: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
-	13, // 30: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
-	13, // 31: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
-	15, // 32: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
-	6,  // 33: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
-	8,  // 34: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
-	7,  // 35: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
-	0,  // 36: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
-	17, // 37: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
-	3,  // 38: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	15, // 4: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
+	15, // 5: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
+	13, // 6: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
+	15, // 7: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
+	19, // 8: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
+	8,  // 9: tessel.v1.Commitment.acceptance:type_name -> tessel.v1.Acceptance
+	10, // 10: tessel.v1.Commitment.stray_report:type_name -> tessel.v1.OutsideReport
+	7,  // 11: tessel.v1.Commitment.stop:type_name -> tessel.v1.Stop
+	4,  // 12: tessel.v1.Stop.answer:type_name -> tessel.v1.Stop.Answer
+	14, // 13: tessel.v1.Stop.call:type_name -> tessel.v1.Release
+	19, // 14: tessel.v1.Acceptance.report_by:type_name -> google.protobuf.Timestamp
+	14, // 15: tessel.v1.Acceptance.call:type_name -> tessel.v1.Release
+	18, // 16: tessel.v1.Acceptance.undated:type_name -> tessel.v1.Uptime
+	14, // 17: tessel.v1.Token.release:type_name -> tessel.v1.Release
+	9,  // 18: tessel.v1.OutsideReport.token:type_name -> tessel.v1.Token
+	1,  // 19: tessel.v1.OutsideReport.state:type_name -> tessel.v1.CommitmentState
+	18, // 20: tessel.v1.OutsideReport.undated:type_name -> tessel.v1.Uptime
+	19, // 21: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
+	2,  // 22: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
+	19, // 23: tessel.v1.Promise.earliest_start:type_name -> google.protobuf.Timestamp
+	19, // 24: tessel.v1.Promise.latest_start:type_name -> google.protobuf.Timestamp
+	12, // 25: tessel.v1.Promise.undated:type_name -> tessel.v1.UndatedTimes
+	20, // 26: tessel.v1.Promise.trace:type_name -> tessel.v1.Trace
+	18, // 27: tessel.v1.UndatedTimes.made:type_name -> tessel.v1.Uptime
+	5,  // 28: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
+	19, // 29: tessel.v1.Wait.since:type_name -> google.protobuf.Timestamp
+	1,  // 30: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
+	3,  // 31: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
+	11, // 32: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
+	15, // 33: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
+	15, // 34: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
+	17, // 35: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
+	8,  // 36: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
+	10, // 37: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
+	7,  // 38: tessel.v1.CommitmentChange.stop:type_name -> tessel.v1.Stop
+	9,  // 39: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
+	0,  // 40: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
+	19, // 41: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
+	3,  // 42: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_commitment_proto_init() }
@@ -2283,7 +2460,7 @@ func file_tessel_v1_commitment_proto_init() {
 	}
 	file_tessel_v1_since_proto_init()
 	file_tessel_v1_trace_proto_init()
-	file_tessel_v1_commitment_proto_msgTypes[9].OneofWrappers = []any{
+	file_tessel_v1_commitment_proto_msgTypes[10].OneofWrappers = []any{
 		(*CommitmentChange_Open)(nil),
 		(*CommitmentChange_KeyGranted)(nil),
 		(*CommitmentChange_Release)(nil),
@@ -2300,14 +2477,15 @@ func file_tessel_v1_commitment_proto_init() {
 		(*CommitmentChange_Accept)(nil),
 		(*CommitmentChange_StrayReport)(nil),
 		(*CommitmentChange_DatedUnixMs)(nil),
+		(*CommitmentChange_Stop)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_commitment_proto_rawDesc), len(file_tessel_v1_commitment_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   12,
+			NumEnums:      6,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -87,5 +87,6 @@ func copyTo(to, c *tesselv1.Commitment) {
 		ReportWithinMs:  c.ReportWithinMs,
 		Acceptance:      c.Acceptance,
 		StrayReport:     c.StrayReport,
+		Stop:            c.Stop,
 	}
 }
