@@ -31,9 +31,9 @@ type Binding[S any] struct {
 
 // With pairs the action with a performer, for [Kind.Bind].
 func (a *ActionType[S, A]) With(performer Performer[A]) Binding[S] {
-	if performer.Do == nil && a.onBoard && performer.Check != nil {
+	if performer.Do == nil && a.onBoard && (performer.Check != nil || performer.Stop != nil) {
 		performer.Do = func(context.Context, Call[A]) ([]byte, error) {
-			return nil, NotSent(errors.New("this host can only check the action"))
+			return nil, NotSent(errors.New("this host can only check or stop the action"))
 		}
 	}
 	if performer.Do == nil {
@@ -56,6 +56,8 @@ func (k *Kind[S]) Bind(bindings ...Binding[S]) (Hostable, error) {
 			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q has no Do, or is a lookup with no Check", k.name, b.action.Name())
 		case !b.limits.Valid():
 			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q has a negative bound on its calls, or MinCalls above MaxCalls", k.name, b.action.Name())
+		case kind.StopperOf(b.performer) != nil && b.action.reportWithin() == 0:
+			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q has a Stop, which is only for an action that is declared ReportsWithin", k.name, b.action.Name())
 		case performers[b.action.Name()].performer != nil:
 			return nil, fmt.Errorf("tessel: kind %q: action %q is bound twice", k.name, b.action.Name())
 		}

@@ -49,8 +49,8 @@ func (d *Decision) Timer() string { return d.in.Timer }
 // Late reports whether that timer fired well after it was due.
 func (d *Decision) Late() bool { return d.in.Late }
 
-// Cancel asks to cancel the commitment whose id [ActionType.Owe] returned. An
-// action that has started runs on. Either way, the outcome handler hears how it ended.
+// Cancel asks to cancel the commitment whose id [ActionType.Owe] returned. An action that has
+// started runs on, though accepted work is told to stop if its [Performer] has a Stop. Either way, the outcome handler hears how it ended.
 func (d *Decision) Cancel(commitment string) { d.out.Cancels = append(d.out.Cancels, commitment) }
 
 // CancelTimer removes the timer of that name, if there is one.

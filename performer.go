@@ -35,6 +35,11 @@ type Performer[A any] struct {
 	// commitment then goes on under a fresh key, or is cancelled if it has a [Key].
 	// [Accepted] says that the work is under way. Any other error decides nothing. Check may be nil.
 	Check func(ctx context.Context, call Call[A]) (answer []byte, err error)
+	// Stop tells the outside system to give up the work of an action that is declared [ActionType.ReportsWithin], once that is cancelled
+	// and is accepted or in doubt. It must stop only the work that has the call's Token or IdempotencyKey, since it may come late, or twice.
+	// A nil error says that it was heard, and [Failed] that the work cannot be stopped. After any other error it is called again.
+	// It settles nothing: the outside system reports how the work has ended. It waits for no other call, and its ctx ends after 10 s. Stop may be nil.
+	Stop func(ctx context.Context, call Call[A]) error
 	// A host makes 16 calls at once to each [Destination], or MinCalls if that is more. It doubles that while they take
 	// under 1.5 s on average, and adds 16 whenever none has ended for a second. MaxCalls caps them, and its checks likewise. Either may be 0.
 	MinCalls, MaxCalls int
@@ -186,4 +191,14 @@ func (b boundPerformer[A]) Check(ctx context.Context, c *Commitment) kind.Result
 		result.Ending = kind.Unknown
 	}
 	return result
+}
+
+func (b boundPerformer[A]) CanStop() bool { return b.performer.Stop != nil }
+
+func (b boundPerformer[A]) Stop(ctx context.Context, c *Commitment) kind.Result {
+	call, err := b.call(c)
+	if err == nil {
+		err = b.performer.Stop(ctx, call)
+	}
+	return classify(nil, err)
 }

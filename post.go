@@ -41,7 +41,7 @@ type Reply struct {
 
 var errExposedPassword = errors.New("the URL's password would go unencrypted, beyond loopback; use https://, or set the Authorization header yourself")
 
-// Post makes one HTTP POST for a call or a check, with the headers that a target of the kind "log" gets. It connects, checks the
+// Post makes one HTTP POST for a call, a check or a stop, with the headers that a target of the kind "log" gets. It connects, checks the
 // lease, and sends once. It never resends, follows a redirect or uses a proxy. options may be nil.
 //
 // If the performer has a System, it sends only to an address that states that, and an answer that lacks it is an error.
@@ -90,7 +90,7 @@ func Post[A any](ctx context.Context, call Call[A], address string, options *Pos
 	return Reply{Status: answer.Status, Header: answer.Header, Body: answer.Body, uncounted: !counted(ctx)}, nil
 }
 
-// Outcome is what Do returns if the service keeps to the statuses of a target of the kind "log": 2xx is done, 202 is [Accepted],
+// Outcome is what Do, or with its error Stop, returns if the service keeps to the statuses of a target of the kind "log": 2xx is done, 202 is [Accepted],
 // 422 and 410 cancel, 429 and 404 are tried again, and 5xx leaves a doubt. It is not for a Check, whose 200 may say "closed".
 func (r Reply) Outcome() (answer []byte, _ error) {
 	reply := sender.Reply{Status: r.Status, Header: r.Header}

@@ -34,6 +34,15 @@ func (c *Commitment) ReportWorking() {
 	c.report(&tesselv1.OutsideReport{State: tessel.Open})
 }
 
+// ToldToStop reports whether the outside system has had a stop for the work, as it would from a performer that has one. A report must still end it.
+func (c *Commitment) ToldToStop() bool {
+	c.site.t.Helper()
+	if o := c.site.outside; !o.isDown() {
+		c.site.await("the stop to be sent", func() bool { return o.wasStopped(c.id) || !commitment.StopDue(c.Saved()) })
+	}
+	return c.site.outside.wasStopped(c.id)
+}
+
 func (c *Commitment) token() *tesselv1.Token {
 	c.site.t.Helper()
 	_, _, token, err := commitment.ParseToken(commitment.TokenOf(c.Saved()))

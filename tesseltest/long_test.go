@@ -79,3 +79,31 @@ func TestAReportOnBoardOutlastsATakeover(t *testing.T) {
 		require.Equal(t, []string{"there"}, endings())
 	})
 }
+
+func TestCancelledWorkIsToldToStopAndEndsByItsReport(t *testing.T) {
+	carts := tessel.Define[tessel.None]("cart")
+	wash := tessel.Action[tessel.None, string](carts, "wash", nil).ReportsWithin(time.Hour)
+	set := tessel.Command(carts, "set", func(d *tessel.Decision, _ tessel.None, unwanted string) error {
+		if unwanted == "" {
+			wash.Owe(d, "")
+		} else {
+			d.Cancel(unwanted)
+		}
+		return nil
+	})
+	tesseltest.Run(t, []tesseltest.Kind{carts}, func(t *testing.T, site *tesseltest.Site) {
+		tesseltest.Send(site, set, longCart, "")
+		c := site.LastCommitment(longCart)
+		c.Accept()
+		require.False(t, c.ToldToStop())
+		site.Disconnect()
+		tesseltest.Send(site, set, longCart, c.Saved().Id)
+		site.Crash()
+		require.False(t, c.ToldToStop())
+		site.Reconnect()
+		require.True(t, c.ToldToStop())
+		require.Equal(t, tessel.Open, c.State())
+		c.ReportFailed("stopped")
+		require.Equal(t, tessel.Cancelled, c.State())
+	})
+}

@@ -19,6 +19,7 @@ type outside struct {
 	started  map[string]int
 	calls    map[string]*call
 	evidence map[string]kind.Ending
+	stopped  map[string]bool
 	// keeping has the subjects whose tractors are silent, and so keep the releases of what they cannot send.
 	keeping map[string]bool
 }
@@ -42,6 +43,7 @@ func newOutside(clock *clock) *outside {
 		started:  map[string]int{},
 		calls:    map[string]*call{},
 		evidence: map[string]kind.Ending{},
+		stopped:  map[string]bool{},
 		keeping:  map[string]bool{},
 	}
 }
@@ -75,6 +77,24 @@ func (o *outside) Check(_ context.Context, c *tesselv1.Commitment) kind.Result {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return kind.Result{Ending: o.evidence[c.IdempotencyKey]}
+}
+
+func (*outside) CanStop() bool { return true }
+
+func (o *outside) Stop(_ context.Context, c *tesselv1.Commitment) kind.Result {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.down {
+		return notSent
+	}
+	o.stopped[c.Id] = true
+	return kind.Result{Ending: kind.Done}
+}
+
+func (o *outside) wasStopped(id string) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.stopped[id]
 }
 
 // end reports whether the action was under way. A silent tractor that has lost its subject reports only when it is heard.
@@ -180,6 +200,12 @@ func (o *outside) starts(id string) int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.started[id]
+}
+
+func (o *outside) isDown() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.down
 }
 
 func (o *outside) setDown(down bool) {

@@ -36,7 +36,9 @@ type Append struct {
 	// Sets these of the subject's labels, and leaves the others. An empty value removes one.
 	Labels map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Sets the subject's due time, or clears it if it has no time.
-	Due           *Due `protobuf:"bytes,6,opt,name=due,proto3" json:"due,omitempty"`
+	Due *Due `protobuf:"bytes,6,opt,name=due,proto3" json:"due,omitempty"`
+	// Cancels these commitments of the subject, as a handler would. An id that is settled or unknown is passed over.
+	Cancel        []string `protobuf:"bytes,7,rep,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *Append) GetLabels() map[string]string {
 func (x *Append) GetDue() *Due {
 	if x != nil {
 		return x.Due
+	}
+	return nil
+}
+
+func (x *Append) GetCancel() []string {
+	if x != nil {
+		return x.Cancel
 	}
 	return nil
 }
@@ -231,14 +240,15 @@ var File_tessel_v1_append_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_append_proto_rawDesc = "" +
 	"\n" +
-	"\x16tessel/v1/append.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/labels.proto\x1a\x15tessel/v1/since.proto\"\xeb\x02\n" +
+	"\x16tessel/v1/append.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/labels.proto\x1a\x15tessel/v1/since.proto\"\x89\x03\n" +
 	"\x06Append\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.tessel.v1.EventR\x06events\x120\n" +
 	"\x11expected_position\x18\x02 \x01(\x04H\x00R\x10expectedPosition\x88\x01\x01\x121\n" +
 	"\vcommitments\x18\x03 \x03(\v2\x0f.tessel.v1.CallR\vcommitments\x12\x1c\n" +
 	"\x06retire\x18\x04 \x01(\bB\x04\xf8\xf3(\x05R\x06retire\x12;\n" +
 	"\x06labels\x18\x05 \x03(\v2\x1d.tessel.v1.Append.LabelsEntryB\x04\xf8\xf3(\aR\x06labels\x12&\n" +
-	"\x03due\x18\x06 \x01(\v2\x0e.tessel.v1.DueB\x04\xf8\xf3(\aR\x03due\x1a9\n" +
+	"\x03due\x18\x06 \x01(\v2\x0e.tessel.v1.DueB\x04\xf8\xf3(\aR\x03due\x12\x1c\n" +
+	"\x06cancel\x18\a \x03(\tB\x04\xf8\xf3(\aR\x06cancel\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x14\n" +

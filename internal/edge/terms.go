@@ -17,6 +17,11 @@ func (s localShard) AwaitPrior(ctx context.Context, id string) bool {
 	})
 }
 
+// AwaitFlush implements base.Starter.
+func (s localShard) AwaitFlush(ctx context.Context, position uint64) bool {
+	return s.await(ctx, func() bool { return s.holds() && s.flushed >= position })
+}
+
 // MayExpire implements host.Provisional. A server may have started the action after a takeover that an abandonment
 // has lost, and this tractor's steps would then be saved all the same. No server can while the tractor has both release and lease.
 func (s localShard) MayExpire(c *tesselv1.Commitment) bool {

@@ -28,6 +28,7 @@ func (*board) MayRelease() bool                                      { return tr
 func (*board) MoveWaits() bool                                       { return false }
 func (*board) AwaitStart(context.Context, *tesselv1.Commitment) bool { return true }
 func (*board) AwaitPrior(context.Context, string) bool               { return true }
+func (*board) AwaitFlush(context.Context, uint64) bool               { return true }
 func (*board) MayExpire(*tesselv1.Commitment) bool                   { return true }
 func (*board) AwaitsTime(time.Duration)                              {}
 func (*board) PutOffHandlers() []string                              { return nil }

@@ -158,6 +158,8 @@ func (t *runner) carryOut(effect actor.Effect, s *scratch) {
 		}))
 	case *calls.Check:
 		t.calls.Check(e)
+	case actor.SendStop:
+		t.calls.Stop(e.Stop, func() { e.To.Post(actor.StopEnded{Stop: e.Stop}) })
 	case actor.PostReport:
 		t.postReport(e.Subject, e.Report)
 	case actor.FetchReceipt:

@@ -74,6 +74,8 @@ const (
 	crossedRulingsShow rule = commitment.ShowsCrossedRulings
 	// A shard records whether an id may name an entry that came after its opening.
 	falseOriginsAreNoted rule = 7
+	// A step may record a stop, and a cancel is news to work that has only missed a term.
+	stopsAreRecorded rule = commitment.RecordsStops
 	// A ruling that has no effect stays in the inbox until a step records it.
 	overtakenRulingsAreRecorded rule = 7
 )

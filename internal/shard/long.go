@@ -166,10 +166,13 @@ func (sc *timerStore) noteSilence(h *head, id string) {
 	sc.save(h)
 }
 
-// withoutWords takes the text off what a commitment keeps of its reports.
+// withoutWords takes the text off what a commitment keeps of its reports and its stop.
 func withoutWords(c *tesselv1.Commitment) {
 	if c.Acceptance != nil {
 		c.Acceptance = &tesselv1.Acceptance{ReportBy: c.Acceptance.ReportBy}
+	}
+	if stop := c.Stop; stop != nil {
+		c.Stop = &tesselv1.Stop{Answer: stop.Answer, Call: stop.Call, InDoubt: stop.InDoubt}
 	}
 	if stray := c.StrayReport; stray != nil {
 		c.StrayReport = &tesselv1.OutsideReport{Token: stray.Token, State: stray.State}

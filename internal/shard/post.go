@@ -69,7 +69,7 @@ func (m *Machine) postNote(p *pb.Post) *pb.Result {
 			news = refused == nil
 		}
 	default:
-		news, refused = commitment.JudgeWish(row.Commitment)
+		news, refused = commitment.JudgeWish(row.Commitment, m.format)
 	}
 	switch {
 	case news && h.Retired:

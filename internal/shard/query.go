@@ -290,7 +290,7 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 	reasons := page{items: unbounded, bytes: limits.PageBytes}
 	v.commitments.unsettled(h, func(row *commitment.Record) bool {
 		c := row.Commitment
-		if !reasons.fits(len(c.Doubt) + len(c.HandlerFailure) + c.Acceptance.SizeVT() + c.StrayReport.SizeVT()) {
+		if !reasons.fits(len(c.Doubt) + len(c.HandlerFailure) + c.Acceptance.SizeVT() + c.StrayReport.SizeVT() + c.Stop.SizeVT()) {
 			withoutWords(c)
 			c.Doubt, c.HandlerFailure = brief(c.Doubt), brief(c.HandlerFailure)
 		}

@@ -220,6 +220,10 @@ func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refu
 		if a.follows(actionsMayBeLong) {
 			return checkOutside(c.StrayReport, limits.FailureBytes, 0)
 		}
+	case *tesselv1.CommitmentChange_Stop:
+		if a.follows(stopsAreRecorded) {
+			return cmp.Or(checkName("who sent a stop", c.Stop.GetBy()), checkText("a reason", c.Stop.GetReason(), limits.FailureBytes))
+		}
 	case *tesselv1.CommitmentChange_Doubt:
 		return checkReason(c.Doubt)
 	case *tesselv1.CommitmentChange_Settle:

@@ -22,6 +22,7 @@ type script struct {
 	Timers       []later           `json:"timers,omitempty"`
 	CancelTimers []string          `json:"cancelTimers,omitempty"`
 	Owe          []order           `json:"owe,omitempty"`
+	Cancel       []string          `json:"cancel,omitempty"`
 	Retire       bool              `json:"retire,omitempty"`
 	Labels       map[string]string `json:"labels,omitempty"`
 	// Due clears the due time if it is 0.
@@ -90,6 +91,9 @@ func runScript(d *tessel.Decision, n notebook, s script) (reply, error) {
 	for _, timer := range s.Timers {
 		run.Schedule(d, timer.Name, fromNow(d, timer.In), timer.Script)
 	}
+	for _, id := range s.Cancel {
+		d.Cancel(id)
+	}
 	for _, name := range s.CancelTimers {
 		d.CancelTimer(name)
 	}
@@ -148,7 +152,12 @@ func (o order) owe(d *tessel.Decision, earlier []string) string {
 func boundProbe() (tessel.Hostable, error) {
 	checked := tessel.Performer[string]{Address: "the crane", Do: post(""), Check: post("?check")}
 	unchecked := tessel.Performer[string]{Do: post("")}
-	return probe.Bind(call.With(checked), drive.With(checked), sense.With(unchecked), throw.With(unchecked))
+	stopped := checked
+	stopped.Stop = func(ctx context.Context, c tessel.Call[string]) error {
+		_, err := post("?stop")(ctx, c)
+		return err
+	}
+	return probe.Bind(call.With(checked), drive.With(stopped), sense.With(unchecked), throw.With(unchecked))
 }
 
 func post(query string) func(context.Context, tessel.Call[string]) ([]byte, error) {

@@ -29,7 +29,7 @@ func (s *service) lookAt(ctx context.Context, req *tesselv1.GetCommitmentRequest
 	return at.query(ctx, &pb.Query{Query: &pb.Query_Commitment{Commitment: req}, WantsValidity: true, WithoutData: withoutData})
 }
 
-// CancelCommitment cancels a commitment unless its action has started.
+// CancelCommitment cancels a commitment unless its action has started. Work that was accepted is told to stop.
 func (s *service) CancelCommitment(ctx context.Context, req *tesselv1.CancelCommitmentRequest) (*tesselv1.Decided, error) {
 	if refused := checkWish(req); refused != nil {
 		return nil, refused
@@ -37,6 +37,12 @@ func (s *service) CancelCommitment(ctx context.Context, req *tesselv1.CancelComm
 	wish := &tesselv1.CancelWish{Commitment: req.Id, By: req.By, Reason: req.Reason}
 	return s.decide(ctx, decision{
 		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
+		check: func(seen *pb.Answer) error {
+			if seen.GetCommitment().CancelRequested && seen.JudgedBy < commitment.RecordsStops {
+				return refusal.AwaitsFinish("a cancel of work that has missed a term", commitment.RecordsStops)
+			}
+			return nil
+		},
 		item: func(*tesselv1.Commitment) *tesselv1.InboxItem {
 			return &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Cancel{Cancel: wish}}
 		},
@@ -44,7 +50,7 @@ func (s *service) CancelCommitment(ctx context.Context, req *tesselv1.CancelComm
 			if c.State == tesselv1.CommitmentState_FULFILLED {
 				return false, wrongState(c, "it is too late to cancel it")
 			}
-			return c.State == tesselv1.CommitmentState_CANCELLED || c.CancelRequested, nil
+			return c.State == tesselv1.CommitmentState_CANCELLED || !commitment.AwaitsCancel(c), nil
 		},
 	})
 }

@@ -60,6 +60,9 @@ func flags(c *tesselv1.Commitment) (flags []string) {
 	if c.CancelRequested {
 		flags = append(flags, calledOff[c.Unmet])
 	}
+	if c.Stop != nil && !c.State.Settled() {
+		flags = append(flags, "stop "+word(c.Stop.Answer))
+	}
 	if c.PendingRuling != nil {
 		flags = append(flags, "ruling pending")
 	}
@@ -108,6 +111,7 @@ func Commitment(c *tesselv1.Commitment) string {
 	if !c.State.Settled() && !commitment.ReleasedEarly(c) { // That one may never have been sent.
 		s.add("token", commitment.TokenOf(c))
 	}
+	s.add("stop", stop(c.Stop))
 	s.add("waiting", Text(c.Wait.GetReason()))
 	if c.Repeats > 0 {
 		s.add("repeats", fmt.Sprint(c.Repeats))
@@ -136,6 +140,9 @@ func Decided(d *tesselv1.Decided) string {
 	if d.Pending {
 		return Commitment(d.Commitment) + "\nThe decision is saved, and waits for the subject's host to apply it."
 	}
+	if commitment.StopDue(d.Commitment) {
+		return Commitment(d.Commitment) + "\nIt is not cancelled yet. If its action has a stop, the outside system is told to give the work up, and its report will settle it."
+	}
 	if !d.Commitment.GetState().Settled() {
 		return Commitment(d.Commitment) + "\nIt is not cancelled: its action may have started."
 	}
@@ -163,6 +170,13 @@ func acceptance(a *tesselv1.Acceptance) string {
 	}
 	due := a.ReportBy.AsTime().Format(time.RFC3339Nano) // A ruling must name it exactly.
 	return because(fmt.Sprintf("by word of %s, with a report due %s", Text(a.By), due), a.Reason)
+}
+
+func stop(s *tesselv1.Stop) string {
+	if s == nil {
+		return ""
+	}
+	return because(fmt.Sprintf("%s (sent by %s, for the release at position %d)", word(s.Answer), Text(s.By), s.Call.GetPosition()), s.Reason)
 }
 
 func outsideReport(r *tesselv1.OutsideReport) string {
@@ -225,6 +239,8 @@ func change(c *tesselv1.CommitmentChange) string {
 			return "called off: " + calledOff[c.Unmet]
 		}
 		return "asked to cancel by " + Text(c.By)
+	case *tesselv1.CommitmentChange_Stop:
+		return "had its stop " + stop(what.Stop)
 	case *tesselv1.CommitmentChange_Overdue:
 		return "overdue"
 	case *tesselv1.CommitmentChange_HandlerRetried:

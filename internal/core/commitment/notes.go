@@ -30,10 +30,10 @@ func JudgeReport(c *tesselv1.Commitment, report *tesselv1.Report) (bool, *tessel
 }
 
 // JudgeWish says whether a wish to cancel is new.
-func JudgeWish(c *tesselv1.Commitment) (bool, *tesselv1.Refusal) {
+func JudgeWish(c *tesselv1.Commitment, format uint32) (bool, *tesselv1.Refusal) {
 	switch {
 	case Unsettled.Has(c):
-		return !c.CancelRequested, nil
+		return !c.CancelRequested || format >= RecordsStops && AwaitsCancel(c), nil
 	case cancels(c.Settlement) && (c.CancelRequested || isWithdrawal(c.Settlement)):
 		return false, nil
 	default:

@@ -144,9 +144,9 @@ func Cancel(c *tesselv1.Commitment, by, reason string) *Change {
 	return RequestCancel(c, by)
 }
 
-// RequestCancel marks a commitment, so that it is not released again and its run gives it up if it can.
+// RequestCancel marks a commitment, so that it is not released again, its run gives it up if it can, and work that has begun is told to stop.
 func RequestCancel(c *tesselv1.Commitment, by string) *Change {
-	if c == nil || c.CancelRequested {
+	if c == nil || !AwaitsCancel(c) {
 		return nil
 	}
 	return &Change{Id: c.Id, By: by, Change: &tesselv1.CommitmentChange_CancelRequested{CancelRequested: true}}

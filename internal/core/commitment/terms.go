@@ -61,10 +61,11 @@ func OnPrior(c *tesselv1.Commitment, prior tesselv1.CommitmentState) *Change {
 
 // CallOff is RequestCancel for a term that can no longer be met.
 func CallOff(c *tesselv1.Commitment, unmet tesselv1.Term) *Change {
-	change := RequestCancel(c, "")
-	if change != nil {
-		change.Unmet = unmet
+	if c == nil || c.CancelRequested {
+		return nil
 	}
+	change := RequestCancel(c, "")
+	change.Unmet = unmet
 	return change
 }
 

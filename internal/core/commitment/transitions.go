@@ -48,6 +48,7 @@ const (
 	closeKey
 	settleByRuling
 	requestCancel
+	tryToStop
 	missDeadline
 	date
 	setBack
@@ -81,6 +82,7 @@ var transitions = [...]transition{
 	settleByRuling:    {from: Unsettled, to: Settled, guard: Step.guardRuling},
 
 	requestCancel: {from: Unsettled, effect: markUnwanted},
+	tryToStop:     {from: Accepted | InDoubt, otherwise: "no work of it may be under way", guard: Step.guardStop, effect: noteStop},
 	missDeadline:  {from: Unsettled, guard: Step.guardOverdue, effect: markOverdue},
 	date:          {from: Unsettled, guard: Step.guardDating, effect: moveTimes},
 	setBack:       {from: Unsettled},
@@ -111,6 +113,8 @@ func moveOf(change *Change) move {
 		return settlingBy(change.Settle.GetBasis())
 	case *tesselv1.CommitmentChange_CancelRequested:
 		return requestCancel
+	case *tesselv1.CommitmentChange_Stop:
+		return tryToStop
 	case *tesselv1.CommitmentChange_Overdue:
 		return missDeadline
 	case *tesselv1.CommitmentChange_DatedUnixMs:

@@ -9,11 +9,16 @@ import (
 )
 
 // ShareCalls divides a number of calls at once evenly among all the kinds' actions,
-// so that one slow outside system holds up no other. Zero changes nothing.
+// so that one slow outside system holds up no other. An action's stops have a share of their own. Zero changes nothing.
 func ShareCalls(kinds []Hosted, calls int) []Hosted {
 	actions := 0
 	for _, hosted := range kinds {
 		actions += len(hosted.Performers) - len(hosted.Aliases)
+		for name, performer := range hosted.Performers {
+			if hosted.Aliases[name] == "" && StopperOf(performer) != nil {
+				actions++
+			}
+		}
 	}
 	if calls == 0 || actions == 0 {
 		return kinds

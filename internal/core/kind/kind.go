@@ -180,7 +180,7 @@ type Hosted struct {
 	Aliases map[string]string
 	// Code says what the kind reads and writes. It is nil if it takes any event.
 	Code *tesselv1.KindCode
-	// CallsAtOnce bounds the calls and checks under way for each action. Zero leaves that to the host.
+	// CallsAtOnce bounds the calls and checks under way for each action, and by themselves its stops. Zero leaves that to the host.
 	CallsAtOnce int
 	// Limits has what the application says of its actions' calls.
 	Limits map[string]Limits

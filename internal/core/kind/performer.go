@@ -1,6 +1,25 @@
 package kind
 
-import "context"
+import (
+	"context"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// Stopper is a Performer that may be able to tell its outside system to give up a long action's work.
+type Stopper interface {
+	CanStop() bool
+	// Stop is given the commitment under the release that it names. Done and Accepted say that it was heard, and Failed that the work cannot be stopped.
+	Stop(ctx context.Context, c *tesselv1.Commitment) Result
+}
+
+// StopperOf returns nil for a performer that has no stop.
+func StopperOf(p Performer) Stopper {
+	if stopper, is := p.(Stopper); is && stopper.CanStop() {
+		return stopper
+	}
+	return nil
+}
 
 // CanCheck reports whether a performer's Check may ever ask anything. One that cannot says so by a method of this name.
 func CanCheck(p Performer) bool {

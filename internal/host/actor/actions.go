@@ -69,6 +69,7 @@ func (a *Subject) forgetTries(id string) {
 func (a *Subject) forgetAllTries() {
 	a.shard.Executor.ForgetSubject(a.ID)
 	a.retries, a.failed, a.unsavedSetbacks = nil, nil, nil
+	a.forgetStops()
 }
 
 func without[T comparable](list []T, item T) []T {

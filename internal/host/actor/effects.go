@@ -74,7 +74,7 @@ type Notice struct {
 	Settlement *tesselv1.Settlement
 }
 
-// Effect is one of the types below, a *Read, a *Survey or a *calls.Check.
+// Effect is one of the types below, a *Read, a *Survey, a SendStop or a *calls.Check.
 type Effect any
 
 type (

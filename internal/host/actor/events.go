@@ -64,7 +64,7 @@ type Asker interface {
 	Answer(yes bool, why *tesselv1.Refusal)
 }
 
-// Event is one of the types below, a *Grant, or a *Lookup, *Read or *Survey that has its answer.
+// Event is one of the types below, a *Grant, a StopEnded, or a *Lookup, *Read or *Survey that has its answer.
 type Event interface{ event() }
 
 type (
@@ -210,6 +210,8 @@ func (a *Subject) handle(e Event) {
 		a.keyOverdue(e.Call.Ticket.(*attempt))
 	case Checked:
 		a.checked(e.Check)
+	case StopEnded:
+		a.stopEnded(e.Stop)
 	case ProbeSaved:
 		a.probeSaved(e.Probe)
 	case CallCleared:

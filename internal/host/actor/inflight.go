@@ -251,6 +251,9 @@ func (a *Subject) accepted(f *InFlight, result *pb.Result) {
 	}
 	a.countSettling(&a.scratch.Counts.Settling, f.changes)
 	a.releasesSaved(f, result)
+	if a.stops != nil {
+		a.stopsSaved(f)
+	}
 	if a.shard.Policy.Provisional && f.handlerFailed {
 		a.tasksDue = true // So that stepCatchUp sees it.
 	}

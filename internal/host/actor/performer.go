@@ -12,7 +12,7 @@ import (
 
 // rests reports whether a call has killed too many processes to be made yet. If so it lists the subject, and arranges to look again.
 func (a *Subject) rests(c *tesselv1.Commitment, sort crashguard.CallSort) bool {
-	if !crashguard.MayHaveBeenCalled(c) {
+	if !sort.MayHaveBeenCalled(c) {
 		return false
 	}
 	deaths, left := a.shard.Guard.RestOfCall(a.ID, a.unended, c, sort)
@@ -34,7 +34,7 @@ func (a *Subject) rests(c *tesselv1.Commitment, sort crashguard.CallSort) bool {
 
 // probeOfCall runs in the subject's turn.
 func (a *Subject) probeOfCall(c *tesselv1.Commitment, sort crashguard.CallSort) *crashguard.CallProbe {
-	if !crashguard.MayHaveBeenCalled(c) || a.shard.Policy.Marks == nil && (a.suspected == 0 || c.OpenedAt > a.inherited) {
+	if !sort.MayHaveBeenCalled(c) || a.shard.Policy.Marks == nil && (a.suspected == 0 || c.OpenedAt > a.inherited) {
 		return nil
 	}
 	suspect := sort.Suspect(c)

@@ -208,6 +208,7 @@ func (a *Subject) owedSuspects() map[uint64]bool {
 	for _, c := range a.view.Owed(func(*tesselv1.Commitment) bool { return true }) {
 		suspects[0] = suspects[0] || c.OpenedAt <= a.inherited
 		suspects[crashguard.CommitmentSuspect(c.Id)], suspects[crashguard.DoCall.Suspect(c)], suspects[crashguard.CheckCall.Suspect(c)] = true, true, true
+		suspects[crashguard.StopCall.Suspect(c)] = true
 	}
 	return suspects
 }

@@ -88,6 +88,7 @@ func (a *Subject) noteChanges(f *InFlight, changes []*tesselv1.CommitmentChange)
 			a.tasksDue = true
 		case *tesselv1.CommitmentChange_Accept:
 			a.forgetTries(change.Id)
+			a.tasksDue = a.tasksDue || a.Kind.HasStops && a.stopDue(a.view.Commitment(change.Id))
 			if change.Token != nil {
 				a.withdrawFrom(change.Id) // News of an earlier call can overtake a repeat.
 			}

@@ -149,7 +149,7 @@ func (a *Subject) busy() bool {
 func (a *Subject) busyBesideCalls() bool {
 	return a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.probe != nil || a.wantsView() ||
 		a.reading || a.items.Len()+len(a.aside) > 0 || a.tasksDue && a.view != nil || a.alarmAt != 0 && (a.before(a.firstCheckAt) || a.quietEndsSoon()) ||
-		!a.ended.empty() || len(a.findings)+len(a.checking) > 0 || a.permits.Waiting()
+		!a.ended.empty() || len(a.findings)+len(a.checking) > 0 || a.stopsUnderWay > 0 || a.permits.Waiting()
 }
 
 // quietEndsSoon keeps a subject in memory. A load would begin its wait anew, since an idle shard's clock stands still.

@@ -25,7 +25,10 @@ type commitments struct {
 	misdated map[acceptanceID]time.Duration
 	// catchUps is keyed by commitment.
 	catchUps map[string]catchUp
-	// tasksDue means that some commitment may be ready to release, cancel or check.
+	// stops is keyed likewise.
+	stops         map[string]*stopTries
+	stopsUnderWay int32
+	// tasksDue means that some commitment may be ready to release, cancel, stop or check.
 	tasksDue bool
 }
 
@@ -61,6 +64,7 @@ func (a *Subject) stepTasks() bool {
 func (a *Subject) doTasks() {
 	a.tasksDue = false
 	a.dropMootProbes()
+	a.startStops()
 	if !a.view.Owes() {
 		return
 	}
@@ -73,6 +77,7 @@ func (a *Subject) doTasks() {
 	f := a.draftStep(taskCause{})
 	a.handBackOrphans()
 	a.draftSetbacks()
+	a.draftStops()
 	if !a.disownEarlierReleases() && !a.giveUpForlorn() { // A doubt withdraws any release of the same step.
 		a.draft.Tidy()
 	}

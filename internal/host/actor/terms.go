@@ -103,14 +103,14 @@ func (a *Subject) disownEarlierReleases() (some bool) {
 	return some
 }
 
-// giveUpForlorn settles one commitment that no repeat will. Its check, and any notice of it that has come, go first.
+// giveUpForlorn settles one commitment that no repeat will. Its check, its stop, and any notice of it that has come, go first.
 func (a *Subject) giveUpForlorn() (done bool) {
 	for _, c := range a.view.Owed(commitment.Forlorn) {
 		action := a.Kind.Actions[c.Promise.Action]
 		unchecked := action == nil || action.Checks && a.retries[c.Id].fruitless == 0
 		called := a.attempts.has(c.Id) || a.ended.find(func(at *attempt) bool { return at.Commitment.Id == c.Id }) != nil
 		switch {
-		case unchecked || a.awaitsNotice(c):
+		case unchecked || a.awaitsFirstStop(c) || a.awaitsNotice(c):
 		case called || slices.ContainsFunc(a.findings, func(f *finding) bool { return f.commitment == c.Id }), !a.mayEnd(c):
 			a.lookAgainIn(calls.Recheck)
 		default:

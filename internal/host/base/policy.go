@@ -88,6 +88,8 @@ type Starter interface {
 	AwaitStart(ctx context.Context, released *tesselv1.Commitment) bool
 	// AwaitPrior is the same for a flushed step which fulfils the commitment that one follows.
 	AwaitPrior(ctx context.Context, id string) bool
+	// AwaitFlush is the same for the step at a position.
+	AwaitFlush(ctx context.Context, position uint64) bool
 	// Confirm puts a question to the shard itself. It returns nil only when ctx ends.
 	Confirm(ctx context.Context, confirm *pb.Confirm) *pb.Result
 	// KeepWait makes the end of a wait that a destination has asked for, by the site's clock, outlast the process.

@@ -53,6 +53,7 @@ func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 
 func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Output) {
 	out.Events, out.Retire, out.Labels, out.Due = request.Events, request.Retire, kind.LabelsOf(request.Labels), request.Due
+	out.Cancels = request.Cancel
 	for _, call := range request.Commitments {
 		promise := &tesselv1.Promise{
 			Action: call.Target, Destination: call.Destination, Data: call.Data, Key: call.Key, Deadline: call.Deadline, Repeat: s.kind.repeats[call.Target],
@@ -75,7 +76,7 @@ func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Ou
 }
 
 func (l *logKind) check(request *tesselv1.Append) error {
-	if len(request.Events) == 0 && len(request.Commitments) == 0 && !request.Retire && len(request.Labels) == 0 && request.Due == nil {
+	if len(request.Events) == 0 && len(request.Commitments) == 0 && !request.Retire && len(request.Labels) == 0 && request.Due == nil && len(request.Cancel) == 0 {
 		return errors.New("it has no events and no commitments")
 	}
 	if err := cmp.Or(subject.CheckLabels(kind.LabelsOf(request.Labels)), checkDue(request.Due)); err != nil {
@@ -91,7 +92,12 @@ func (l *logKind) check(request *tesselv1.Append) error {
 			return fmt.Errorf("commitments[%d]: %w", i, err)
 		}
 	}
-	known := tesselv1.Append{Events: request.Events, ExpectedPosition: request.ExpectedPosition, Commitments: request.Commitments, Retire: request.Retire, Labels: request.Labels, Due: request.Due}
+	for i, id := range request.Cancel {
+		if err := subject.CheckName("a commitment's id", id); err != nil {
+			return fmt.Errorf("cancel[%d]: %w", i, err)
+		}
+	}
+	known := tesselv1.Append{Events: request.Events, ExpectedPosition: request.ExpectedPosition, Commitments: request.Commitments, Retire: request.Retire, Labels: request.Labels, Due: request.Due, Cancel: request.Cancel}
 	return checkKnown(request.SizeVT(), known.SizeVT())
 }
 

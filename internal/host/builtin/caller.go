@@ -33,7 +33,9 @@ type Target struct {
 	Counts bool
 	// CheckURL, if set, is asked about commitments in doubt.
 	CheckURL string
-	// Timeout is as in sender.Options, for a call or a check.
+	// StopURL, if set, is told of accepted work that is cancelled.
+	StopURL string
+	// Timeout is as in sender.Options, for a call, a check or a stop.
 	Timeout time.Duration
 	// ReportWithin is as in kind.Hosted. With it, a 202 awaits a report.
 	ReportWithin time.Duration
@@ -74,8 +76,8 @@ func (t Target) spelling() uint32 {
 
 // caller performs the commitments to one target.
 type caller struct {
-	target        Target
-	calls, checks *sender.Endpoint
+	target               Target
+	calls, checks, stops *sender.Endpoint
 }
 
 func newCaller(target Target) *caller {
@@ -83,6 +85,7 @@ func newCaller(target Target) *caller {
 		target: target,
 		calls:  sender.New(target.URL, sender.Options{Timeout: target.Timeout, Reuse: target.ReuseConnections, System: target.System, Terse: true}),
 		checks: sender.New(target.CheckURL, sender.Options{Timeout: target.Timeout, System: target.System}),
+		stops:  sender.New(target.StopURL, sender.Options{Timeout: target.Timeout, System: target.System}),
 	}
 	if target.Dial != nil {
 		c.calls.Dial = target.Dial

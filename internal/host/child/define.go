@@ -104,6 +104,9 @@ func (k *childKind) addAction(hosted *kind.Hosted, action actionDefinition) erro
 	if err := kind.CheckReportWithin(within); within != 0 && err != nil {
 		return fmt.Errorf("action %q: reportsWithinMs: %w", action.Name, err)
 	}
+	if action.Stop && within == 0 {
+		return fmt.Errorf("action %q has a stop, which is only for one with reportsWithinMs", action.Name)
+	}
 	system := kind.System{Name: action.System, KeyHome: action.KeyHome, Call: kind.PerformerAddress(action.Address), Window: time.Duration(action.RemembersKeysMS) * time.Millisecond}
 	if err := system.CheckNames(); err != nil {
 		return fmt.Errorf("action %q: %w", action.Name, err)
@@ -116,7 +119,7 @@ func (k *childKind) addAction(hosted *kind.Hosted, action actionDefinition) erro
 	}
 	for _, name := range action.names() {
 		k.actions[name], hosted.ReportWithin[name], hosted.Systems[name] = &action, within, system
-		hosted.Performers[name], hosted.Limits[name], hosted.Repeats[name] = performer{k, action.Check}, calls, repeat
+		hosted.Performers[name], hosted.Limits[name], hosted.Repeats[name] = performer{k, action.Check, action.Stop}, calls, repeat
 	}
 	return nil
 }

@@ -18,11 +18,17 @@ const noActionsChild = "the process of the kind's actions is being started again
 
 // performer implements kind.Performer. It gives no call to a second child.
 type performer struct {
-	kind     *childKind
-	canCheck bool
+	kind              *childKind
+	canCheck, canStop bool
 }
 
 func (p performer) CanCheck() bool { return p.canCheck }
+
+func (p performer) CanStop() bool { return p.canStop }
+
+func (p performer) Stop(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	return p.call(ctx, opStop, c)
+}
 
 func (p performer) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
 	return p.call(ctx, opDo, c)
@@ -47,7 +53,7 @@ func (p performer) call(ctx context.Context, op operation, c *tesselv1.Commitmen
 		return kind.Result{Ending: kind.NotSent, Unreadable: true, Reason: why}
 	}
 	keeper := app.actions
-	if suspected || op == opCheck && keeper.hasLostChild() {
+	if suspected || op != opDo && keeper.hasLostChild() {
 		keeper = app.suspects()
 	}
 	child := keeper.await(ctx, time.Now().Add(childWait))
@@ -78,7 +84,7 @@ func (p performer) callIn(ctx context.Context, child *process, key callKey, c *t
 		case <-cancelled:
 			cancelled = nil
 			// An action counts as under way for as long as the child may be at it.
-			if child.tell(&request{ID: r.ID, Op: opAbort}); op == opCheck {
+			if child.tell(&request{ID: r.ID, Op: opAbort}); op != opDo {
 				return kind.Result{Reason: ctx.Err().Error()}
 			}
 		case <-child.dead:

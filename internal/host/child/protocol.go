@@ -50,6 +50,7 @@ type actionDefinition struct {
 	KeyHome         string `json:"keyHome"`
 	// These say which of the optional functions it has.
 	Check   bool `json:"check"`
+	Stop    bool `json:"stop"`
 	Settled bool `json:"settled"`
 	Overdue bool `json:"overdue"`
 }
@@ -62,6 +63,7 @@ const (
 	opUpgrade operation = "upgrade"
 	opDo      operation = "do"
 	opCheck   operation = "check"
+	opStop    operation = "stop"
 	opPing    operation = "ping"
 	// These two are about an earlier call, and have no answer.
 	opLease operation = "lease"

@@ -29,13 +29,14 @@ const (
 	noteTime = 30 * time.Second
 )
 
-// CallSort is one of a performer's two functions. Each has its own count, since a sound check may lead to a deadly call.
+// CallSort is one of a performer's functions. Each has its own count, since a sound check may lead to a deadly call.
 type CallSort string
 
-// The two sorts.
+// The sorts.
 const (
 	DoCall    CallSort = "Do"
 	CheckCall CallSort = "Check"
+	StopCall  CallSort = "Stop"
 )
 
 // Suspect names a commitment's call of this sort.
@@ -43,9 +44,9 @@ func (s CallSort) Suspect(c *tesselv1.Commitment) uint64 {
 	return CommitmentSuspect(string(s) + " " + c.Id)
 }
 
-// MayHaveBeenCalled spares a commitment's first call, which has killed nothing yet.
-func MayHaveBeenCalled(c *tesselv1.Commitment) bool {
-	return c.Doubt != "" || c.Repeats+c.FreshKeys > 0
+// MayHaveBeenCalled spares a commitment's first call, which has killed nothing yet. A stop leaves no trace before it is sent.
+func (s CallSort) MayHaveBeenCalled(c *tesselv1.Commitment) bool {
+	return s == StopCall || c.Doubt != "" || c.Repeats+c.FreshKeys > 0
 }
 
 // RestOfCall gives a call that was under way at a death the longest rest of its subject's, so that many deadly ones cost little more than one.

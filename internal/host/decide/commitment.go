@@ -81,6 +81,12 @@ func (d *Draft) Setback(id, failure string, notBefore *timestamppb.Timestamp) {
 	d.changeFrom(d.view.owed.get(id), commitment.Setback(id, failure, notBefore))
 }
 
+// Stop records a try at stopping a commitment's work.
+func (d *Draft) Stop(id string, stop *tesselv1.Stop) {
+	d.bytes += changeBytes + stop.SizeVT()
+	d.changeFrom(d.view.owed.get(id), commitment.OnStop(id, stop))
+}
+
 // Evidence records what a check has found of a commitment, settled or not.
 func (d *Draft) Evidence(c *tesselv1.Commitment, evidence *tesselv1.Settlement) {
 	d.take(commitment.OnEvidence(c, evidence))

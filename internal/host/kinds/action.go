@@ -21,6 +21,9 @@ type Action struct {
 	CallPool, CheckPool *executor.Pool
 	mayCall             func() error
 	System              kind.System
+	stopper             kind.Stopper
+	// StopSlots is nil unless it Stops.
+	StopSlots *StopSlots
 }
 
 // Do calls the performer, unless the host may call none.

@@ -27,6 +27,7 @@ type Kind struct {
 	// Actions has each under its name and its aliases.
 	Actions        map[string]*Action
 	HasLongActions bool
+	HasStops       bool
 	Slowness       Slowness
 	Size           decide.UsualSize
 	// Lineage is nil for a kind that no build can change.
@@ -53,10 +54,13 @@ func New(hosted kind.Hosted, e *executor.Executor, mayCall func() error, provisi
 		}
 		action := &Action{
 			Performer: performer, Names: []string{name}, Repeat: hosted.Repeats[name], Checks: kind.CanCheck(performer),
-			ReportWithin: hosted.ReportWithin[name], System: hosted.Systems[name], mayCall: mayCall,
+			ReportWithin: hosted.ReportWithin[name], System: hosted.Systems[name], mayCall: mayCall, stopper: kind.StopperOf(performer),
 		}
 		action.CallPool, action.CheckPool = e.Add(k.Name(), name, hosted.Limits[name], hosted.CallsAtOnce)
 		k.Actions[name], k.HasLongActions = action, k.HasLongActions || action.ReportWithin > 0
+		if action.Stops() {
+			k.HasStops, action.StopSlots = true, newStopSlots(hosted.CallsAtOnce)
+		}
 	}
 	for alias, name := range hosted.Aliases {
 		action := k.Actions[name]

@@ -164,11 +164,17 @@ func (t Target) check(name string) error {
 	mistakes := []error{checkLabel("a target's name", name)}
 	if t.URL != CounterURL {
 		mistakes = append(mistakes, checkURL(name, "url", t.URL))
-	} else if t.CheckURL != "" {
-		mistakes = append(mistakes, fmt.Errorf("target %q is a counter, which has no check_url", name))
+	} else if t.CheckURL != "" || t.StopURL != "" {
+		mistakes = append(mistakes, fmt.Errorf("target %q is a counter, which has no check_url or stop_url", name))
 	}
 	if t.CheckURL != "" {
 		mistakes = append(mistakes, checkURL(name, "check_url", t.CheckURL))
+	}
+	if t.StopURL != "" {
+		mistakes = append(mistakes, checkURL(name, "stop_url", t.StopURL))
+	}
+	if t.StopURL != "" && t.ReportWithin == 0 {
+		mistakes = append(mistakes, fmt.Errorf("target %q has a stop_url, which is only for one that accepts work; give it report_within", name))
 	}
 	if t.MovedFrom != "" {
 		mistakes = append(mistakes, checkURL(name, "moved_from", t.MovedFrom))
@@ -194,7 +200,7 @@ func (t Target) check(name string) error {
 		mistakes = append(mistakes, fmt.Errorf("the doubt_on of target %q takes only statuses from 300 to 599 that are in neither its try_later nor its cancel_on", name))
 	}
 	if !t.InsecurePassword {
-		mistakes = append(mistakes, checkPassword(name, "url", t.URL), checkPassword(name, "check_url", t.CheckURL))
+		mistakes = append(mistakes, checkPassword(name, "url", t.URL), checkPassword(name, "check_url", t.CheckURL), checkPassword(name, "stop_url", t.StopURL))
 	}
 	if _, known := Repeats[t.Repeat]; !known {
 		mistakes = append(mistakes, fmt.Errorf("the repeat of target %q must be never, deduplicated or harmless, not %q", name, t.Repeat))

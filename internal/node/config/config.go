@@ -115,6 +115,8 @@ type Target struct {
 	// CheckURL is asked about a call in doubt. Without it, only a late report
 	// or an operator settles one.
 	CheckURL string `yaml:"check_url,omitempty"`
+	// StopURL is told to give up work that is cancelled after it was accepted.
+	StopURL string `yaml:"stop_url,omitempty"`
 	// Timeout is how long a call may go unanswered before it is in doubt.
 	// It defaults to DefaultTimeout.
 	Timeout time.Duration `yaml:"timeout,omitempty"`

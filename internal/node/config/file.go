@@ -101,7 +101,7 @@ func Format(settings any) ([]byte, error) {
 func (s Server) Redacted() Server {
 	s.Targets = maps.Clone(s.Targets)
 	for name, t := range s.Targets {
-		t.URL, t.CheckURL, t.MovedFrom = redact(t.URL), redact(t.CheckURL), redact(t.MovedFrom)
+		t.URL, t.CheckURL, t.StopURL, t.MovedFrom = redact(t.URL), redact(t.CheckURL), redact(t.StopURL), redact(t.MovedFrom)
 		s.Targets[name] = t
 	}
 	return s

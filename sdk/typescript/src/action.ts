@@ -49,7 +49,7 @@ export interface Trace {
   tracestate?: string;
 }
 
-/** What `do` and `check` are given. */
+/** What `do`, `check` and `stop` are given. */
 export interface Call<A> extends Owed<A> {
   subject: string;
   /** Names the action to the outside system. Give it this, and not the id. */
@@ -91,6 +91,12 @@ export interface ActionOptions<S, A> extends History<A> {
    * only if that system will refuse the key from now on. Any other error decides nothing.
    */
   check?: Performer<A>;
+  /**
+   * Tells the outside system to give up the work of an action with `reportsWithinMs`, once that is cancelled and is accepted or in doubt.
+   * It must stop only the work that has the call's token or key, since it may come late, or twice. Returning says that it was heard,
+   * and Failed that the work cannot be stopped. After any other error it is called again. It settles nothing, and has 10 s.
+   */
+  stop?: (call: Call<A>) => unknown;
   /** Runs once, in the step that fulfils or cancels the commitment. */
   settled?(d: Decision, state: Frozen<S>, outcome: Outcome<A>): void;
   /** Runs once if the commitment is unsettled at its deadline. */
@@ -177,7 +183,7 @@ export class Action<A> {
 
   /** @internal */
   describe() {
-    const { reportsWithinMs, repeat, onBoard, startsOffline, minCalls, maxCalls, longestCallMs, check, settled, overdue } = this.options;
+    const { reportsWithinMs, repeat, onBoard, startsOffline, minCalls, maxCalls, longestCallMs, check, stop, settled, overdue } = this.options;
     const { system, address, keyHome, remembersKeysMs } = this.options;
     return {
       ...this.#form.describe(),
@@ -193,6 +199,7 @@ export class Action<A> {
       longestCallMs,
       reportsWithinMs,
       check: !!check,
+      stop: !!stop,
       settled: !!settled,
       overdue: !!overdue,
     };

@@ -44,6 +44,7 @@ function serve(request: Request): void {
       break;
     case 'do':
     case 'check':
+    case 'stop':
       void perform(request);
       break;
     case 'lease':

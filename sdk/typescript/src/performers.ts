@@ -18,7 +18,7 @@ export function notePost(commitment: string): void {
   if (tally) tally.posts++;
 }
 
-/** One call of `do` or `check`. */
+/** One call of `do`, `check` or `stop`. */
 export class Performance {
   #aborter?: AbortController;
   #leasing?: Promise<void>;
@@ -48,8 +48,9 @@ export class Performance {
     try {
       if (op === 'do') await this.#checkLease();
       const perform = action.options[op];
-      if (!perform) throw new Error('the action has no check');
-      return resultOf(await perform(call), this.request);
+      if (!perform) throw new Error(`the action has no ${op}`);
+      const answer = await perform(call);
+      return op === 'stop' ? { ending: 'done' } : resultOf(answer, this.request);
     } catch (error) {
       // Only then is it known what was sent: no more is granted, and a post that had its grant has used it.
       await this.#end();

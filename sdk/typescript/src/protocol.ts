@@ -82,7 +82,7 @@ interface AboutState {
 
 export type Decide = AboutState & { op: 'decide'; input: Input; commitment?: Commitment };
 export type Pure = Decide | (AboutState & ({ op: 'apply' } | { op: 'upgrade'; version: number }));
-export type Perform = { id: number; op: 'do' | 'check'; kind: string; commitment: Commitment };
+export type Perform = { id: number; op: 'do' | 'check' | 'stop'; kind: string; commitment: Commitment };
 export type Request = Pure | Perform | { id: number; op: 'ping' | 'abort' } | { id: number; op: 'lease'; denied?: string };
 
 export interface Answer extends Partial<Decided> {

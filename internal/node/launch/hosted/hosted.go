@@ -17,7 +17,7 @@ func WithLog(listed map[string]config.Target, kinds []tessel.Hostable) []tessel.
 	targets := map[string]builtin.Target{}
 	for name, target := range listed {
 		targets[name] = builtin.Target{
-			URL: target.URL, MovedFrom: target.MovedFrom, CheckURL: target.CheckURL, Timeout: target.Timeout, QuoteKey: target.QuoteKey, ReuseConnections: target.ReuseConnections,
+			URL: target.URL, MovedFrom: target.MovedFrom, CheckURL: target.CheckURL, StopURL: target.StopURL, Timeout: target.Timeout, QuoteKey: target.QuoteKey, ReuseConnections: target.ReuseConnections,
 			MinCalls: target.MinCalls, MaxCalls: target.MaxCalls, TryLater: target.TryLater, CancelOn: target.CancelOn, Repeat: config.Repeats[target.Repeat], Counts: target.URL == config.CounterURL,
 			StartsOffline: target.StartsOffline, ReportWithin: target.ReportWithin, AcceptedIsDone: target.AcceptedIsDone, DoubtOn: target.DoubtOn, TotalCalls: target.TotalCalls,
 			System: target.System, KeyHome: target.KeyHome, RemembersKeys: target.RemembersKeys,

@@ -28,6 +28,7 @@ const Script = z
     tell: Later.array(),
     timers: Later.array(),
     cancelTimers: z.string().array(),
+    cancel: z.string().array(),
     owe: Order.array(),
     harm: z.enum(['exit', 'hang', 'rubbish']),
   })
@@ -60,7 +61,14 @@ const call = probe.action('call', {
 });
 const sense = probe.action('sense', { do: ask(''), settled, repeat: 'harmless' });
 const toss = probe.action('throw', { do: ask(''), settled });
-const drive = probe.action('drive', { do: ask(''), check: ask('?check'), settled, reportsWithinMs: 3_600_000, address: 'the crane' });
+const drive = probe.action('drive', {
+  do: ask(''),
+  check: ask('?check'),
+  stop: ask('?stop'),
+  settled,
+  reportsWithinMs: 3_600_000,
+  address: 'the crane',
+});
 
 const harms = {
   exit: () => process.exit(3),
@@ -75,6 +83,7 @@ const run: Command<z.input<typeof Script>, object> = probe.command('run', Script
   for (const message of script.tell ?? []) run.tell(d, message.name, message.script);
   for (const timer of script.timers ?? []) run.schedule(d, timer.name, fromNow(timer.in), timer.script);
   for (const name of script.cancelTimers ?? []) d.cancelTimer(name);
+  for (const id of script.cancel ?? []) d.cancel(id);
   const ids: string[] = [];
   for (const o of script.owe ?? []) {
     const times = { deadline: time(o.deadline), notBefore: time(o.notBefore), notAfter: time(o.notAfter) };

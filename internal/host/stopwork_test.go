@@ -1,0 +1,319 @@
+package host_test
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/host/kinds"
+)
+
+// brakes is a crane that accepts its calls, and takes stops.
+type brakes struct {
+	*crane
+	// deaf holds the stops for the destination "deaf".
+	deaf   valve
+	answer atomic.Pointer[func() kind.Result]
+
+	stopsMu sync.Mutex
+	tokens  []string
+}
+
+func (s *site) brakes() *brakes {
+	b := &brakes{crane: s.crane}
+	s.crane.ends(kind.Accepted)
+	b.answers(kind.Done)
+	return b
+}
+
+func (b *brakes) answers(e kind.Ending) {
+	b.answer.Store(new(func() kind.Result { return kind.Result{Ending: e, Reason: "the brakes say so"} }))
+}
+
+func (b *brakes) fit(config *host.Config) {
+	long(config)
+	config.Kinds[0].Performers["lift"] = b
+}
+
+func (*brakes) CanStop() bool { return true }
+
+func (b *brakes) Stop(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	b.stopsMu.Lock()
+	b.tokens = append(b.tokens, commitment.TokenOf(c))
+	b.stopsMu.Unlock()
+	if c.Promise.Destination == "deaf" && !b.deaf.pass(ctx) {
+		return kind.Result{}
+	}
+	return (*b.answer.Load())()
+}
+
+func (b *brakes) stops() []string {
+	b.stopsMu.Lock()
+	defer b.stopsMu.Unlock()
+	return slices.Clone(b.tokens)
+}
+
+// accepted opens a commitment of box, and waits for the end of its call.
+func (n *node) accepted(promise *tesselv1.Promise) string {
+	promise.Action = "lift"
+	id := n.save(box, script{Opens: []*tesselv1.Promise{promise}}).Commitments[0]
+	pass(time.Millisecond)
+	return id
+}
+
+func (n *node) callOff(ids ...string) {
+	n.save(box, script{Cancels: ids})
+	pass(time.Millisecond)
+}
+
+func (s *site) reportOn(id, token string, state tesselv1.CommitmentState) {
+	_, _, parsed, err := commitment.ParseToken(token)
+	require.NoError(s.t, err)
+	s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: commitment.FromOutside(id, &tesselv1.OutsideReport{Token: parsed, State: state})}})
+	pass(time.Millisecond)
+}
+
+func TestAStopNamesItsReleaseIsSentOnceAndSettlesNothing(t *testing.T) {
+	for ending, want := range map[kind.Ending]tesselv1.Stop_Answer{kind.Done: tesselv1.Stop_HEARD, kind.Accepted: tesselv1.Stop_HEARD, kind.Failed: tesselv1.Stop_REFUSED} {
+		t.Run(fmt.Sprint(ending), func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				b := s.brakes()
+				b.answers(ending)
+				a := s.start("a", b.fit)
+				id, _ := a.accepted(new(tesselv1.Promise)), a.accepted(new(tesselv1.Promise))
+				token := commitment.TokenOf(s.commitment(box, id))
+				a.callOff(id)
+				require.Equal(t, []string{token}, b.stops())
+
+				s.reportOn(id, token, tesselv1.CommitmentState_OPEN)
+				s.start("b", b.fit)
+				s.fence(a, false)
+				pass(time.Minute)
+				c := s.commitment(box, id)
+				require.Equal(t, []any{tesselv1.CommitmentState_OPEN, want, 1}, []any{c.State, c.Stop.GetAnswer(), len(b.stops())})
+				s.reportOn(id, token, tesselv1.CommitmentState_FULFILLED)
+				require.Equal(t, []string{"FULFILLED"}, s.notes(box))
+			})
+		})
+	}
+}
+
+func TestAStopRepeatsThroughAFailoverUntilItsCommitmentIsSettled(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b := s.brakes()
+		b.answers(kind.NotSent)
+		a := s.start("a", b.fit)
+		id := a.accepted(new(tesselv1.Promise))
+		a.callOff(id)
+		pass(10 * time.Minute)
+		require.GreaterOrEqual(t, len(b.stops()), 120)
+		require.Less(t, len(s.journal(box)), 12, "few failures are worth a step")
+		require.Equal(t, "the brakes say so", s.commitment(box, id).Stop.GetReason())
+
+		a.Close()
+		before := len(b.stops())
+		s.start("b", b.fit)
+		s.fence(a, false)
+		pass(time.Second)
+		require.Greater(t, len(b.stops()), before)
+
+		s.reportOn(id, b.stops()[0], tesselv1.CommitmentState_CANCELLED)
+		before = len(b.stops())
+		pass(time.Minute)
+		require.Len(t, b.stops(), before)
+	})
+}
+
+func TestAStopThatPanicsHangsOrEndsItsGoroutineIsSentAgain(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b := s.brakes()
+		b.deaf.shut()
+		a := s.start("a", b.fit)
+		id := a.accepted(&tesselv1.Promise{Destination: "deaf"})
+		a.callOff(id)
+		pass(11 * time.Second)
+		require.Len(t, b.stops(), 2)
+		for _, fail := range []func() kind.Result{func() kind.Result { panic("as scripted") }, func() kind.Result { runtime.Goexit(); return kind.Result{} }} {
+			b.answer.Store(&fail)
+			b.deaf.open()
+			pass(10 * time.Second)
+			require.False(t, commitment.Answered(s.commitment(box, id).Stop))
+		}
+		b.answers(kind.Done)
+		pass(6 * time.Second)
+		require.True(t, commitment.Answered(s.commitment(box, id).Stop))
+	})
+}
+
+func TestNoStopGoesBeforeItsCancelIsSaved(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b := s.brakes()
+		a := s.start("a", b.fit)
+		id := a.accepted(new(tesselv1.Promise))
+		a.commands.shut()
+		lost := a.begin(script{Cancels: []string{id}}.to(box))
+		pass(time.Second)
+		s.start("b", b.fit)
+		s.fence(a, false)
+		a.commands.open()
+		require.NotEqual(t, tesselv1.Status_SAVED, lost.wait(t).Status)
+		pass(time.Minute)
+		require.Empty(t, b.stops())
+	})
+}
+
+func TestAStopWhoseAnswerWasInARefusedStepIsRecordedWithNoRepeat(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b := s.brakes()
+		b.deaf.shut()
+		a := s.start("a", b.fit)
+		id := a.accepted(&tesselv1.Promise{Destination: "deaf"})
+		a.callOff(id)
+		var refused atomic.Bool
+		a.setRefuse(func(c *pb.Command) *pb.Result {
+			if c.GetStep() == nil || refused.Swap(true) {
+				return nil
+			}
+			return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, "not now")}
+		})
+		b.deaf.open()
+		pass(time.Minute)
+		require.Equal(t, []any{true, true, 1}, []any{refused.Load(), commitment.Answered(s.commitment(box, id).Stop), len(b.stops())})
+	})
+}
+
+func TestACancelDuringTheCallStopsTheWorkOnceItIsAccepted(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b := s.brakes()
+		b.busy.shut()
+		a := s.start("a", b.fit)
+		id := a.accepted(new(tesselv1.Promise))
+		s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Cancel{Cancel: &tesselv1.CancelWish{Commitment: id}}})
+		pass(time.Minute)
+		require.Empty(t, b.stops())
+		b.busy.open()
+		pass(time.Millisecond)
+		require.Len(t, b.stops(), 1)
+	})
+}
+
+func TestAStopInADoubtWaitsForNoLeaseAndIsSentAgainIfTheCallWasBehindIt(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b := s.brakes()
+		b.busy.shut()
+		a := s.start("a", b.fit)
+		id := a.accepted(new(tesselv1.Promise))
+		next := s.start("b", b.fit)
+		s.fence(a, false)
+		pass(time.Millisecond)
+		next.callOff(id)
+		require.Len(t, b.stops(), 1)
+		require.True(t, s.commitment(box, id).Stop.GetInDoubt())
+		pass(time.Minute)
+		b.busy.open()
+		pass(10 * time.Second)
+		c := s.commitment(box, id)
+		require.Equal(t, []any{tesselv1.CommitmentState_OPEN, false, 2}, []any{c.State, c.Stop.GetInDoubt(), len(b.stops())})
+	})
+}
+
+func TestAStopWaitsForNoCallsAndForNoOtherDestinationsStops(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b := s.brakes()
+		b.deaf.shut()
+		a := s.start("a", b.fit, func(c *host.Config) { c.Kinds[0].Limits = map[string]kind.Limits{"lift": {MaxCalls: 1}} })
+		var unheard []string
+		for range kinds.StopsAtOnce + 1 {
+			unheard = append(unheard, a.accepted(&tesselv1.Promise{Destination: "deaf"}))
+		}
+		id := a.accepted(&tesselv1.Promise{Destination: "crane-14"})
+		b.busy.shut()
+		a.accepted(&tesselv1.Promise{Destination: "crane-14"})
+		a.callOff(unheard...)
+		require.Len(t, b.stops(), kinds.StopsAtOnce)
+		a.callOff(id)
+		require.True(t, commitment.Answered(s.commitment(box, id).Stop))
+	})
+}
+
+func TestWorkThatOnlyMissedItsLatestStartIsStoppedOnlyByACancel(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b := s.brakes()
+		b.ends(kind.Unknown)
+		a := s.start("a", b.fit, func(c *host.Config) {
+			c.Kinds[0].Repeats = map[string]tesselv1.Repeat{"lift": tesselv1.Repeat_DEDUPLICATED}
+		})
+		id := a.accepted(&tesselv1.Promise{Repeat: tesselv1.Repeat_DEDUPLICATED, LatestStart: timer("", time.Second, script{}).Due})
+		pass(time.Minute)
+		s.reportOn(id, commitment.TokenOf(s.commitment(box, id)), tesselv1.CommitmentState_OPEN)
+		require.Equal(t, tesselv1.Term_LATEST_START, s.commitment(box, id).Unmet)
+		require.Empty(t, b.stops())
+		s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Cancel{Cancel: &tesselv1.CancelWish{Commitment: id}}})
+		pass(time.Millisecond)
+		require.Len(t, b.stops(), 1)
+	})
+}
+
+func TestAStopGoesToNoOtherSystem(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b := s.brakes()
+		a := s.start("a", b.fit)
+		id := a.accepted(new(tesselv1.Promise))
+		next := s.start("b", b.fit, func(c *host.Config) { c.Kinds[0].Systems["lift"] = kind.System{Name: "others"} })
+		s.fence(a, false)
+		pass(time.Millisecond)
+		next.callOff(id)
+		pass(time.Minute)
+		require.Empty(t, b.stops())
+		require.Contains(t, s.commitment(box, id).Stop.GetReason(), `the call went to the system "cranes"`)
+	})
+}
+
+func TestAStopIsWrittenDownOnlyOnceTheUpgradeIsFinished(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		var format atomic.Uint32
+		format.Store(commitment.RecordsStops - 1)
+		b := s.brakes()
+		b.answers(kind.Unknown)
+		a := s.start("a", b.fit, func(c *host.Config) { c.Format = format.Load })
+		id := a.accepted(new(tesselv1.Promise))
+		a.callOff(id)
+		pass(time.Minute)
+		b.answers(kind.Done)
+		pass(time.Minute)
+		sent := len(b.stops())
+		pass(20 * time.Minute)
+		require.Nil(t, s.commitment(box, id).Stop)
+		format.Store(commitment.RecordsStops)
+		pass(2 * time.Minute)
+		require.True(t, commitment.Answered(s.commitment(box, id).Stop))
+		require.Len(t, b.stops(), sent)
+	})
+}
+
+func TestAStopOutlastsItsSubjectsStayInMemory(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b := s.brakes()
+		b.answers(kind.Unknown)
+		a := s.start("a", b.fit, func(c *host.Config) { c.Memory.Bytes = 1 })
+		id := a.accepted(new(tesselv1.Promise))
+		a.callOff(id)
+		pass(time.Minute)
+		b.answers(kind.Done)
+		pass(time.Minute)
+		require.True(t, commitment.Answered(s.commitment(box, id).Stop))
+	})
+}
