@@ -31,7 +31,7 @@ It has the shape of a lane's name, so version 6 reads its era too. That is why t
 - **One writer.** Only the new ids of an upload join a row. A retry on a server, an id that waits in the inbox, and the 129th of a block get rows of their own, which a lookup tries first.
 - **The pool decides,** by the last answer for that range of subjects. It needs no word on the link, so the tractor, its API and the Go client share the rule. A tractor that is in touch keeps to lanes, which store nothing for each request.
 
-**A wrong guess.** I meant to ask the inbox once for each block whether any of its ids waits there. That index may not be scanned, so a subject with mail still pays a lookup for each step.
+**A wrong guess.** I meant to ask the inbox once for each block whether any of its ids waits there. That index may not be scanned, so the inbox itself is read once for each block, if it has up to 128 items and 64 KiB. A longer one costs a lookup for each step. The bound was 8 until [a tenfold storm](a-terminal-apart.md) spent half of its uploads' time on those lookups.
 And the first form allocated twice for each step, in asking whether it was parked. The counts of cost showed that.
 
 **Left.** Ids that the caller chose still cost a lookup and a row each.

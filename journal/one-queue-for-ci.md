@@ -51,6 +51,9 @@ The site that grows to twenty servers needs 3.3 cores on average, and fell 26 s 
 
 Four jobs that spun account for 2,300. No order of the queue reaches 20 minutes. Fewer idle cores for real processes would give up to 5,000, and the rest must come from cheaper tests under the race detector: the recorded releases alone take 1,000.
 
+**The disks in memory are a quarter of the race detector's part.** Pebble's `MemFS` copies a whole file at each flush, and a log's segment is written full of zeros first. In two tests of `node`, checks of whole ranges took 23 and 28% of the CPU,
+and 83% of the copying was that flush. A disk that copies only what has changed would end it. Telling the detector to clear its shadow memory in place (`clear_shadow_mmap_threshold`) gave 25 s against 28, in one run.
+
 ## What failed
 
 - Two tests of uploads spun for ever under the overlay. Their loop waited for the spool's flush without blocking, and nothing preempts it there.

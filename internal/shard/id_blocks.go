@@ -120,7 +120,8 @@ func (rq *requestStore) joinsBlock(d *draft) bool {
 
 // mayHaveQueued looks through a short inbox, which spares each step of the block a lookup.
 func (v *view) mayHaveQueued(h *head, m ids.Member) (found bool) {
-	if h.LastSequence-h.InboxFloor > fewItems {
+	const shortBytes = 64 << 10
+	if h.LastSequence-h.InboxFloor > ids.BlockIDs || h.MailBytes > shortBytes {
 		return true
 	}
 	v.inboxRows(h, h.InboxFloor, func(_, item []byte) bool {

@@ -119,6 +119,18 @@ func TestAnIDInABlockAnswersItsQueuedCopyOrContestsAnother(t *testing.T) {
 	}
 }
 
+func TestAnIDInABlockFindsItsQueuedCopyInAnInboxOfAnyLength(t *testing.T) {
+	for _, before := range []int{0, 20, 200} {
+		r := onTractor(t)
+		ids := blockIDs(1, 2)
+		for i := range before {
+			r.ok(st.Queue(job, &tesselv1.RequestID{Name: fmt.Sprint("other", i)}, nil))
+		}
+		r.ok(st.Queue(job, ids[1], []byte("y")))
+		require.Equal(t, []uint64{3}, r.ok(r.uploadIDs(ids...)).TookIds, "behind %d others", before)
+	}
+}
+
 func TestARejectedStepLeavesItsIDOutOfItsBlock(t *testing.T) {
 	r := onTractor(t)
 	ids := blockIDs(1, 3)
