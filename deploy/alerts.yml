@@ -1,10 +1,10 @@
 # Prometheus rules. The annotation "runbook" names the section of the manual that says what to do.
-# Give each Tessel server's scrape target, and no other, a label "site". alerts_test.yml tests these rules.
+# Give the scrape targets of Tessel's servers, workers and tractors, and no others, a label "site". alerts_test.yml tests these rules.
 groups:
   - name: tessel
     rules:
       - alert: TesselSiteDown
-        expr: max by (site) (up{site!=""}) == 0
+        expr: count by (site) (up{site!=""}) unless count by (site) (tessel_shards_led)
         for: 1m
         labels: {severity: page}
         annotations: {runbook: "docs/runbook.md#nothing-answers", summary: "No server of {{ $labels.site }} answers Prometheus"}
@@ -13,6 +13,12 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {runbook: "docs/runbook.md#nothing-answers", summary: "Prometheus has no figures from any Tessel server"}
+      # Its targets have left Prometheus's list, as pods do. It ends by itself after a day, for a site that was shut down.
+      - alert: TesselSiteGone
+        expr: count by (site) (last_over_time(tessel_shards_led{site!=""}[1d])) unless count by (site) (up{site!=""})
+        for: 5m
+        labels: {severity: page}
+        annotations: {runbook: "docs/runbook.md#nothing-answers", summary: "Prometheus no longer scrapes {{ $labels.site }}"}
       - alert: TesselSiteUnknown
         expr: min by (site) (tessel_site_unknown) > 0
         for: 1m

@@ -112,6 +112,26 @@ tests:
         exp_alerts:
           - exp_labels: {site: east, severity: page}
             exp_annotations: {runbook: "docs/runbook.md#nothing-answers", summary: No server of east answers Prometheus}
+  - name: only a site's worker answers, and another site's targets are gone
+    interval: 1m
+    input_series:
+      - {series: 'up{site="east", instance="s1"}', values: 0+0x20}
+      - {series: 'up{site="east", instance="worker"}', values: 1+0x20}
+      - {series: 'up{site="west", instance="w1"}', values: 1 1 stale}
+      - {series: 'tessel_shards_led{site="west", instance="w1"}', values: 12 12 stale}
+      - {series: 'up{site="north", instance="n1"}', values: 1+0x20}
+      - {series: 'tessel_shards_led{site="north", instance="n1"}', values: 12+0x20}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: TesselSiteDown
+        exp_alerts:
+          - exp_labels: {site: east, severity: page}
+            exp_annotations: {runbook: "docs/runbook.md#nothing-answers", summary: No server of east answers Prometheus}
+      - eval_time: 10m
+        alertname: TesselSiteGone
+        exp_alerts:
+          - exp_labels: {site: west, severity: page}
+            exp_annotations: {runbook: "docs/runbook.md#nothing-answers", summary: Prometheus no longer scrapes west}
   - name: nothing is scraped
     alert_rule_test:
       - eval_time: 6m

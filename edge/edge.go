@@ -55,7 +55,7 @@ func Start(cfg Config, kinds ...tessel.Hostable) (*Tractor, error) {
 		return nil, err
 	}
 	tractor, err := edge.Start(edge.Config{
-		Name: cfg.Name, Subject: cfg.Subject, Servers: cfg.Uplinks, DataDir: cfg.DataDir, APIListen: cfg.APIListen, APIHosts: cfg.APIHosts,
+		Name: cfg.Name, Subject: cfg.Subject, Servers: cfg.Uplinks, DataDir: cfg.DataDir, APIListen: cfg.APIListen, APIHosts: cfg.APIHosts, MetricsListen: cfg.MetricsListen,
 		Kinds: all, App: app, Lease: cfg.Lease, SpoolBytes: int64(cfg.SpoolMiB) << 20,
 		TLS: cfg.TLSFiles(), Env: env.Real(), Log: log,
 	})

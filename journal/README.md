@@ -205,6 +205,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 
 ## Tests and the source
 
+- [Metrics on every host](metrics-on-every-host.md): a port for workers and tractors, counts by kind, and the dashboard.
 - [Simulation](simulation.md): seeded days in one process.
 - [Restores in seeded days](restores-in-seeded-days.md): judging a loss that is allowed.
 - [More faults](seeded-extras.md): what the seeded days did not meet.

@@ -1,5 +1,5 @@
-// Package worker hosts your kinds in a process that stores nothing and listens
-// nowhere. It dials the site's servers, which keep the journals.
+// Package worker hosts your kinds in a process that stores nothing and takes
+// no calls. It dials the site's servers, which keep the journals.
 //
 //	cfg, err := worker.LoadConfig("worker.yaml")
 //	if err != nil {

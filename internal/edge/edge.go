@@ -55,6 +55,8 @@ type Config struct {
 	DataDir string
 	// APIListen is where on-board software finds the API. Empty serves none.
 	APIListen string
+	// MetricsListen is where probes and metrics are served. Empty serves none.
+	MetricsListen string
 	// APIHosts are further names under which that API is reached over HTTP.
 	APIHosts []string
 	Kinds    []kind.Hosted
@@ -187,8 +189,8 @@ func (t *Tractor) start(site string) (err error) {
 	t.tasks.Go(t.keepSilentWhileStranded)
 	t.tasks.Go(func(ctx context.Context) { keys.Follow(ctx, cfg.Log) })
 	t.tasks.Go(func(ctx context.Context) { keys.Keep(ctx, t.data, cfg.Log) })
-	if cfg.APIListen == "" {
-		return nil
+	if err := t.serveMetrics(); err != nil || cfg.APIListen == "" {
+		return err
 	}
 	return t.serve(site, shares.Callers)
 }

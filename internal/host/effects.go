@@ -62,6 +62,7 @@ func (s *scratch) count() {
 	}
 	if c.StepsSaved != 0 {
 		t.StepsSaved.Add(c.StepsSaved)
+		s.countByKind()
 	}
 	if c.FencedWrites != 0 {
 		t.host.fencedWrites.Add(c.FencedWrites)

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 )
 
@@ -29,6 +30,9 @@ func (h *Host) handlerFailed(id string, f decide.Failure) {
 		return
 	}
 	h.failures.total.Add(1)
+	if parsed, err := subject.Parse(id); err == nil && h.Kinds[parsed.Kind] != nil {
+		h.Kinds[parsed.Kind].HandlerFailures.Add(1)
+	}
 	if refusal.Is(f.Why, refusal.Stopped) {
 		h.Stopped.Note(id, f.Why.Reason, h.Clock.Uptime())
 	}

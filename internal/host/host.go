@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -124,6 +126,9 @@ func New(config Config) *Host {
 	h.actors = &actor.Host{Executor: h.executor, KeyRules: config.KeyRules, HostOfCommand: config.HostOfCommand, ChecksInvariants: testing.Testing()}
 	for _, hosted := range config.Kinds {
 		h.Kinds[hosted.Kind.Name()] = kinds.New(hosted, h.executor, config.MayCall, h.Policy.Provisional)
+	}
+	for i, k := range slices.Collect(maps.Values(h.Kinds)) {
+		k.Index = i
 	}
 	h.guard = crashguard.New(h.Env, crashguard.Disk{MarkProbe: config.MarkTrial, MarkSuspect: config.MarkSuspect, DiedIn: config.DiedIn, Following: config.Replicas})
 	h.atHand, _ = config.Replicas.(AtHand)

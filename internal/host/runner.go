@@ -21,7 +21,9 @@ import (
 // runner holds one shard's subjects that are in memory. It carries mail to them, gives them turns, and carries out their effects.
 type runner struct {
 	*base.Shard
-	host     *Host
+	host *Host
+	// byKind goes by kinds.Kind.Index.
+	byKind   []kindTotals
 	actors   *actor.Shard
 	calls    *calls.Shard
 	guard    *crashguard.Shard
@@ -57,6 +59,7 @@ type runner struct {
 func newRunner(h *Host, shard uint32, shards int) *runner {
 	t := &runner{host: h, sweptAt: h.Clock.Uptime(), subjects: newRoll(), reads: base.NewPool(maxShardReads, &h.Goroutines)}
 	t.Shard = &base.Shard{Env: h.Env, Number: shard, Runner: t}
+	t.byKind = make([]kindTotals, len(h.Kinds))
 	t.fetcher = base.NewPool(1, &h.Goroutines)
 	t.guard = h.guard.For(t.Shard)
 	t.standbys = h.standbys.Add(t.guard, t)

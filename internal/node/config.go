@@ -77,9 +77,11 @@ type Config struct {
 	// KeepHistory is the period after which history expires, once that is confirmed. IDMemory is as in expiry.Config.
 	// No setting leads here until the feature is whole; journal/expiry.md has what it gains and what remains.
 	KeepHistory, IDMemory time.Duration
-	// DataDir is empty on a worker, which stores nothing and listens nowhere.
+	// DataDir is empty on a worker, which stores nothing and takes no calls.
 	DataDir               string
 	PeerListen, APIListen string
+	// MetricsListen, if set, serves the probes and the metrics to anyone, over plain HTTP.
+	MetricsListen string
 	// The advertised addresses default to those listed or listened on.
 	PeerAdvertise, APIAdvertise string
 	// APIHosts are further names under which the HTTP API is reached.

@@ -26,6 +26,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/edge/liveness"
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/host/warmfile"
+	"github.com/tessel-freight/tessel/internal/node/metrics"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/routing/dispatch"
 	"github.com/tessel-freight/tessel/internal/routing/route"
@@ -62,6 +63,7 @@ type lifetime struct {
 	rescuer    *recovery.Rescuer
 	room       room
 	readiness  readiness
+	scrapes    scrapes
 
 	// suspects is nil on a worker. forgetfulUntil is an uptime.
 	suspects       *datadir.Suspects
@@ -128,6 +130,9 @@ func (n *lifetime) startWorker() error {
 		return err
 	}
 	n.run(nil)
+	if n.cfg.MetricsListen != "" && !n.cfg.guest {
+		n.offerMetrics(metrics.WorkerHandler(n.host))
+	}
 	return nil
 }
 

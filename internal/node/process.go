@@ -48,10 +48,16 @@ func Start(cfg Config) (*Process, error) {
 		return nil, err
 	}
 	p := &Process{cfg: cfg, tasks: syncx.NewGroup(), failed: make(chan error, 1)}
+	stopMonitor, err := p.serveMonitor()
+	if err != nil {
+		return nil, err
+	}
 	if err := p.begin(); err != nil {
+		stopMonitor()
 		return nil, err
 	}
 	p.close = sync.OnceValue(func() error {
+		stopMonitor()
 		p.tasks.Stop()
 		if life := p.life.Load(); life != nil {
 			// What a full disk kept the store from writing is in the log.

@@ -71,13 +71,21 @@ func fitsOnALine(data []byte) bool {
 func sharedBy(fed *tesselv1.FeedEntry) Event {
 	id, _ := subject.Parse(fed.Subject) // It was checked before it was saved.
 	e := Event{
-		SpecVersion: "1.0", Source: "/" + id.Site + "/" + id.Kind + "/" + url.PathEscape(id.Name), Subject: text(id.Name),
+		SpecVersion: "1.0", Source: "/" + id.Site + "/" + id.Kind + "/" + segment(id.Name), Subject: text(id.Name),
 		Position: fed.Entry.GetPosition(), Epoch: fed.Entry.GetEpoch(),
 	}
 	if at := fed.Entry.GetTime(); at.IsValid() {
 		e.Time = at.AsTime().Format(time.RFC3339Nano)
 	}
 	return e
+}
+
+// segment gives a comma to a name that normalising a path would remove, however it is escaped. No other has a bare one.
+func segment(name string) string {
+	if name == "." || name == ".." {
+		return name + ","
+	}
+	return url.PathEscape(name)
 }
 
 // text percent-encodes the characters that an attribute may not hold.

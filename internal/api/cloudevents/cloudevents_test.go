@@ -2,6 +2,7 @@ package cloudevents
 
 import (
 	"io"
+	"path"
 	"strings"
 	"testing"
 	"time"
@@ -68,4 +69,14 @@ func TestABatchIsNeverHeldWhole(t *testing.T) {
 	require.ErrorIs(t, err, io.ErrClosedPipe)
 	require.Equal(t, 11, pipe.writes)
 	require.Less(t, pipe.largest, 2<<10)
+}
+
+func TestNormalisingASourceChangesNothing(t *testing.T) {
+	sources := map[string]bool{}
+	for _, name := range []string{".", "..", ".,", "..,", "...", "a/../b"} {
+		source := sharedBy(&tesselv1.FeedEntry{Subject: "yard/log/" + name}).Source
+		require.Equal(t, path.Clean(source), source)
+		sources[source] = true
+	}
+	require.Len(t, sources, 6)
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -79,6 +81,9 @@ var retryAfter = map[Code]time.Duration{
 	Stopped:     10 * time.Second,
 	Unknown:     10 * time.Millisecond,
 }
+
+// RetryableCodes lists them, with Unknown.
+func RetryableCodes() []Code { return slices.Sorted(maps.Keys(retryAfter)) }
 
 // New makes a refusal, which says when to retry if its code is retryable.
 func New(code Code, format string, args ...any) *tesselv1.Refusal {

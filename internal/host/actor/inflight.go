@@ -32,7 +32,9 @@ type InFlight struct {
 	// round is its proposal's, and leaseMS as in pb.Step, if it releases anything.
 	round   *calls.Round
 	leaseMS uint32
-	result  *pb.Result
+	// doubts counts the commitments that it puts in doubt.
+	doubts uint32
+	result *pb.Result
 	// mailed and nextMailed belong to its subject's mail.
 	mailed     *pb.Result
 	nextMailed *InFlight
@@ -61,6 +63,9 @@ type change struct {
 func (f *InFlight) keep(changes []*tesselv1.CommitmentChange) {
 	f.changes = f.oneChange[:0]
 	for i, c := range changes {
+		if c.GetDoubt() != "" {
+			f.doubts++
+		}
 		kept := change{id: c.Id, opened: c.GetOpen(), settled: c.GetSettle()}
 		if f.handlerFailed = f.handlerFailed || c.HandlerFailure != ""; kept.opened != nil || kept.settled != nil {
 			kept.number = decide.NumberOf(c.Id)
@@ -250,6 +255,7 @@ func (a *Subject) accepted(f *InFlight, result *pb.Result) {
 		a.notePin(result.Pinned)
 	}
 	a.countSettling(&a.scratch.Counts.Settling, f.changes)
+	a.countByKind(f)
 	a.releasesSaved(f, result)
 	if a.stops != nil {
 		a.stopsSaved(f)

@@ -75,6 +75,8 @@ type Scratch struct {
 	Draft  decide.Draft
 	// Now is for the turn's first step, and zero once that has used it.
 	Now time.Time
+	// ByKind has the steps that Counts.StepsSaved counts.
+	ByKind []KindCounts
 
 	// drafted is the draft's step, until that is proposed.
 	drafted *InFlight

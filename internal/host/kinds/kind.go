@@ -32,6 +32,9 @@ type Kind struct {
 	Size           decide.UsualSize
 	// Lineage is nil for a kind that no build can change.
 	Lineage *Lineage
+	// Index numbers a host's kinds from 0.
+	Index           int
+	HandlerFailures atomic.Uint64
 
 	ignores kind.IgnoresOutcomes
 	show    func([]byte) []byte

@@ -93,7 +93,7 @@ func (p Process) self() *Member {
 }
 
 func (p Process) check() error {
-	mistakes := []error{checkLabel("cluster", p.Cluster), checkLabel("site", p.Site), checkLabel("name", p.Name), checkAppEnv(p.AppEnv)}
+	mistakes := []error{checkLabel("cluster", p.Cluster), checkLabel("site", p.Site), checkLabel("name", p.Name), checkAppEnv(p.AppEnv), checkMetricsListen(p.MetricsListen)}
 	if len(p.Servers) < minServers {
 		mistakes = append(mistakes, fmt.Errorf("servers lists %d; a site needs at least %d", len(p.Servers), minServers))
 	}
@@ -127,6 +127,14 @@ func checkListen(key, address string, anywhere bool) error {
 	}
 	return fmt.Errorf("%s %q reaches beyond loopback without TLS, so whoever can connect can read and write everything. "+
 		"A server gets TLS from a credential (see tessel cluster init). To do without, set insecure_network: true", key, address)
+}
+
+// checkMetricsListen allows any host, since that port gives only counts, and is closed unless it is named.
+func checkMetricsListen(address string) error {
+	if address == "" {
+		return nil
+	}
+	return checkListen("metrics_listen", address, true)
 }
 
 func checkReachable(key, address string) error {

@@ -38,6 +38,8 @@ type Process struct {
 	App string `yaml:"app,omitempty"`
 	// AppEnv names the environment variables that the app gets, beside the usual ones. A last * stands for any ending.
 	AppEnv []string `yaml:"app_env,omitempty"`
+	// MetricsListen, if set, is where probes and metrics are served to anyone, over plain HTTP.
+	MetricsListen string `yaml:"metrics_listen,omitempty"`
 	// LogLevel defaults to info.
 	LogLevel slog.Level `yaml:"log_level"`
 	// Log, if set, replaces the log on standard error, and LogLevel with it.

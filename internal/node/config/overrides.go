@@ -49,6 +49,7 @@ func (p *Process) settings() []Setting {
 		number("cache_mib", "the most memory for cached subjects (default: a quarter of the machine's, up to 4096)", &p.CacheMiB),
 		app(&p.App),
 		appEnv(&p.AppEnv),
+		metricsListen(&p.MetricsListen),
 		logLevel(&p.LogLevel),
 	}, tlsSettings(&p.Credential, &p.Revocations)...)
 }
@@ -74,6 +75,10 @@ func app(field *string) Setting {
 
 func appEnv(field *[]string) Setting {
 	return list("app_env", "the environment variables that the app gets, as NAME,PREFIX*,...", field)
+}
+
+func metricsListen(field *string) Setting {
+	return text("metrics_listen", "where to serve probes and metrics to anyone, over plain HTTP", field)
 }
 
 func logLevel(field *slog.Level) Setting {

@@ -48,6 +48,8 @@ type Tractor struct {
 	App string `yaml:"app,omitempty"`
 	// AppEnv names the environment variables that the app gets, beside the usual ones. A last * stands for any ending.
 	AppEnv []string `yaml:"app_env,omitempty"`
+	// MetricsListen, if set, is where probes and metrics are served to anyone, over plain HTTP.
+	MetricsListen string `yaml:"metrics_listen,omitempty"`
 	// LogLevel defaults to info.
 	LogLevel slog.Level `yaml:"log_level"`
 	// Log, if set, replaces the log on standard error, and LogLevel with it.
@@ -68,7 +70,7 @@ func (t Tractor) Complete() (Tractor, error) {
 	t.APIListen, t.Lease = cmp.Or(t.APIListen, DefaultTractorAPI), cmp.Or(t.Lease, limits.TractorLease)
 	t.SpoolMiB = cmp.Or(t.SpoolMiB, limits.SpoolBytes>>20)
 	_, badSubject := subject.Parse(t.Subject)
-	mistakes := []error{checkLabel("name", t.Name), badSubject, checkListen("api_listen", t.APIListen, true), checkHosts(t.APIHosts), checkAppEnv(t.AppEnv)}
+	mistakes := []error{checkLabel("name", t.Name), badSubject, checkListen("api_listen", t.APIListen, true), checkHosts(t.APIHosts), checkAppEnv(t.AppEnv), checkMetricsListen(t.MetricsListen)}
 	if t.DataDir == "" {
 		mistakes = append(mistakes, errors.New("data_dir is not set"))
 	}
@@ -115,6 +117,7 @@ func (t *Tractor) settings() []Setting {
 		number("spool_mib", "how much it may record before it syncs (default 256)", &t.SpoolMiB),
 		app(&t.App),
 		appEnv(&t.AppEnv),
+		metricsListen(&t.MetricsListen),
 		logLevel(&t.LogLevel),
 	}, tlsSettings(&t.Credential, &t.Revocations)...)
 }

@@ -42,8 +42,9 @@ func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []t
 		return err
 	}
 	defer app.Close()
-	cfg.Kinds, cfg.TLS = all, process.TLSFiles()
-	cfg.CacheBytes = cacheBytes(process.CacheMiB, memlimit.FromSystem, memlimit.FromCgroup, goMemoryLimit)
+	cfg.Kinds, cfg.TLS, cfg.MetricsListen = all, process.TLSFiles(), process.MetricsListen
+	cfg.CacheBytes = cacheBytes(process.CacheMiB, memlimit.FromSystem, cgroupLimit, goMemoryLimit)
+	defer limitHeap(cgroupLimit)()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go gctune.TuneWithCache(ctx, cfg.CacheBytes)

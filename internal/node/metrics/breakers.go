@@ -8,7 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 )
 
-// breakers has series for this server's actions, and for those of workers and tractors, which have no metrics of their own.
+// breakers has series for this server's actions, and for those of workers and tractors, which need not be scraped.
 // None is labelled by destination, since applications make those up.
 func (s Server) breakers(out sink, status *tesselv1.SiteStatus) {
 	type series struct{ host, kind, action, trouble string }

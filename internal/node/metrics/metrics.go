@@ -1,4 +1,4 @@
-// Package metrics shows a server to Prometheus. Nothing is labelled by subject or by tractor.
+// Package metrics shows a server or a worker to Prometheus. Nothing is labelled by subject or by tractor.
 package metrics
 
 import (
@@ -8,13 +8,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/platform/logqueue"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -27,7 +24,7 @@ const (
 type Server struct {
 	Name     string
 	Requests *Requests
-	Host     func() host.Stats
+	Host     *host.Host
 	Skew     func() time.Duration
 	// Unreadable counts the subjects that no host can read.
 	Unreadable func() int64
@@ -48,10 +45,7 @@ type Server struct {
 
 // Handler serves a server's metrics, with those of the Go runtime and the process.
 func Handler(server Server) http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(server, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registry.MustRegister(server.Requests.collectors()...)
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: scrapesAtOnce})
+	return handler(append(server.Requests.collectors(), server, hostCollector{server.Host})...)
 }
 
 // Describe says nothing, which makes the server an unchecked collector.
@@ -61,19 +55,10 @@ func (Server) Describe(chan<- *prometheus.Desc) {}
 func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTime)
 	defer cancel()
-	out, stats, status := sink(metrics), s.Host(), s.Status(ctx)
-	out.counter("steps_total", "Steps that this server's subjects saved.", stats.StepsSaved)
+	out, status := sink(metrics), s.Status(ctx)
 	rows, entries := s.Written()
 	out.counter("rows_written_total", "Rows that this server's replicas have set or deleted.", rows)
 	out.counter("entries_written_total", "Journal entries that this server's replicas have appended.", entries)
-	out.counter("fenced_writes_total", "Steps refused because their epoch had ended.", stats.FencedWrites)
-	out.counter("loads_total", "Subjects restored from a snapshot and a tail.", stats.Loads)
-	out.counter("warm_loads_total", "The loads that started from a standby.", stats.WarmLoads)
-	out.gauge("subjects_standing_by", "Subjects that run elsewhere, and whose state this server keeps warm.", stats.Standbys)
-	out.counter("handler_failures_total", "Times that a handler on this server panicked, failed or hung.", stats.HandlerFailures)
-	out.counter("log_lines_dropped_total", "Lines of the log that were dropped, since its reader was stalled or gone.", logqueue.Dropped())
-	out.gauge("subjects_awake", "Subjects in memory.", stats.Awake)
-	out.gauge("actions_under_way", "Outside actions that have started and not ended.", stats.Actions)
 	out.gauge("site_problems", "The lines that tessel status lists as problems.", int64(len(status.Problems)))
 	out.gauge("site_warnings", "The lines that tessel status lists as warnings.", int64(len(status.Warnings)))
 	out.gauge("clock_skew_seconds", "How far this server's clock is ahead of the site's time.", int64(s.Skew().Round(time.Second).Seconds()))
@@ -118,7 +103,7 @@ func history(out sink, status *tesselv1.SiteStatus) {
 	out.gauge("history_missing_bytes", "Bytes of segments that the site's replicas lack, and that are not archived.", missing)
 }
 
-// stalled gives the whole site's counts, since workers and tractors have no metrics of their own.
+// stalled gives the whole site's counts, since workers and tractors need not be scraped.
 func stalled(out sink, s *tesselv1.Stalled) {
 	out.gauge("parked", "Messages, timers and queued requests of the site that are parked, or wait behind one that is.", int64(s.GetParked()))
 	out.gauge("commitments_contradicted", "Commitments of the site whose settlements were contradicted in the last day.", int64(s.GetContradicted()))

@@ -27,7 +27,7 @@ type Requests struct {
 
 // NewRequests returns counters at zero.
 func NewRequests() *Requests {
-	return &Requests{
+	r := &Requests{
 		others: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "tessel_requests_unsaved_total", Help: "Requests that were queued, refused or unknown.",
 		}, []string{"status", "code"}),
@@ -37,6 +37,21 @@ func NewRequests() *Requests {
 		}),
 		strays: prometheus.NewCounter(prometheus.CounterOpts{Name: "tessel_stray_reports_total", Help: "Reports on long actions that matched no saved release."}),
 	}
+	// A series that began at its first count would hide that burst from rate.
+	for _, code := range slices.Concat(refusal.RetryableCodes(), journaledCodes, finalCodes, []refusal.Code{byHandler}) {
+		r.unsaved(refusal.Receipt(&tesselv1.Refusal{Code: string(code)}).Status, code)
+	}
+	r.unsaved(tesselv1.Status_QUEUED, "")
+	return r
+}
+
+// byHandler stands for a handler's codes, which are the application's text, and could be without number.
+const byHandler refusal.Code = "by_handler"
+
+// finalCodes are the other final ones that a request can end with.
+var finalCodes = []refusal.Code{
+	refusal.Invalid, refusal.TooLarge, refusal.UnknownSite, refusal.UnknownCommand, refusal.IDConflict, refusal.Superseded,
+	refusal.WrongState, refusal.Forbidden, refusal.Internal, refusal.NeedsDate, refusal.Retired,
 }
 
 // journaledCodes are the runtime's own refusals that a receipt with a position may have.
@@ -59,12 +74,15 @@ func (r *Requests) End(began time.Time, replies []reply.Reply) {
 }
 
 func (r *Requests) endUnsaved(receipt *tesselv1.Receipt) {
-	code := receipt.Refusal.GetCode()
-	// A handler's codes are the application's text, and could be without number.
-	if receipt.Position != 0 && !slices.Contains(journaledCodes, refusal.Code(code)) {
-		code = "by_handler"
+	code := refusal.Code(receipt.Refusal.GetCode())
+	if receipt.Position != 0 && !slices.Contains(journaledCodes, code) {
+		code = byHandler
 	}
-	r.others.WithLabelValues(strings.ToLower(receipt.Status.String()), code).Inc()
+	r.unsaved(receipt.Status, code).Inc()
+}
+
+func (r *Requests) unsaved(status tesselv1.Status, code refusal.Code) prometheus.Counter {
+	return r.others.WithLabelValues(strings.ToLower(status.String()), string(code))
 }
 
 // CountStrayReport counts a report on a long action that matched no saved release.
