@@ -68,7 +68,7 @@ func (c *CommandType[C, R]) Name() string { return c.schema.name() }
 
 // Tell adds a message to a decision: the command, for the subject with id to.
 // Messages between two subjects arrive in order, and each is applied once. The
-// sender hears of neither a reply nor a refusal.
+// sender hears of neither a reply nor a refusal, as it does with [CommandType.Ask].
 func (c *CommandType[C, R]) Tell(d *Decision, to string, command C) {
 	data, err := c.schema.write(command)
 	if d.check(err) && d.check(checkSubject(to, c.schema.kind)) {

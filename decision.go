@@ -59,7 +59,7 @@ func (d *Decision) CancelTimer(timer string) { d.setTimer(&tesselv1.Timer{Name: 
 // Retire makes this step the subject's last. Its journal stays readable, and its messages are still delivered.
 // Later requests are refused as retired, later messages are parked unless the kind [DropsLateMessages], and the name is never used again.
 //
-// The whole decision fails as wrong_state if it leaves a commitment unsettled or a timer set, if the
+// The whole decision fails as wrong_state if it leaves a commitment unsettled, a timer set or a question open, if the
 // subject has earlier work parked, or if it runs on a tractor.
 func (d *Decision) Retire() { d.out.Retire = true }
 

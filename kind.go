@@ -19,6 +19,7 @@ type Kind[S any] struct {
 	// internal has the names of the commands that callers may not send.
 	internal  []string
 	actions   map[string]actionHandlers[S]
+	answers   map[kind.AnswerHandler]func(*Decision, *S) error
 	dropsLate bool
 	// reads and writes list the events and actions.
 	reads, writes kind.Forms
@@ -43,6 +44,7 @@ func Define[S any](name string, options ...Option) *Kind[S] {
 		events:   map[string]func(*S, *tesselv1.Event) error{},
 		commands: map[string]func(*Decision, *S) error{},
 		actions:  map[string]actionHandlers[S]{},
+		answers:  map[kind.AnswerHandler]func(*Decision, *S) error{},
 	}
 	k.must(subject.CheckLabel("the name", name))
 	k.snapshots = defineSchema[S](k, snapshotRole, name, options)

@@ -68,6 +68,9 @@ func (s *state[S]) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 	if err := s.watch(d); err != nil {
 		return finalRefusal(err)
 	}
+	if out.Messages != nil {
+		d.check(out.CheckAsked(s.kind.hasHandler))
+	}
 	if d.mistake != nil {
 		return refusal.New(refusal.HandlerFailed, "%v", d.mistake)
 	}
@@ -80,6 +83,8 @@ func (s *state[S]) handle(d *Decision) error {
 		return s.handleAction(d, d.in.Settled, actionHandlers[S].handleSettled)
 	case d.in.Overdue != nil:
 		return s.handleAction(d, d.in.Overdue, actionHandlers[S].handleOverdue)
+	case d.in.Question.Answers():
+		return s.handleAnswer(d)
 	}
 	handle := s.kind.commands[d.in.Command]
 	if handle == nil {

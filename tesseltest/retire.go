@@ -20,7 +20,7 @@ func (s *Site) Retire(subject string) error {
 	s.t.Helper()
 	s.mustHost(subject)
 	if s.fleet.of(subject).onItsOwn() {
-		return shard.CannotRetire(subject, shard.Obstacle(true, 0, 0))
+		return shard.CannotRetire(subject, shard.Obstacle(true, 0, 0, 0))
 	}
 	defer s.settle()
 	retire := &pb.Retire{Subject: subject, Retirement: &tesselv1.Retirement{By: "test", Reason: "the test retired it"}}

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -155,12 +156,14 @@ func (l *ledger) describe() *tesselv1.Description {
 		return nil
 	}
 	image, stock := l.mirror.Export()
-	return &tesselv1.Description{
+	d := &tesselv1.Description{
 		Subject: l.Subject, Epoch: image.Authority.Epoch, Holder: l.self, Run: l.run, Position: image.Position, Hash: image.Hash,
-		Owes: front(image.Commitments), OwesCount: uint32(len(image.Commitments)), Timers: front(image.Timers),
+		Owes: front(image.Commitments), OwesCount: uint32(len(image.Commitments)),
 		Inbox: front(stock.Items), InboxCount: uint32(len(stock.Items)), ProvisionalCount: l.backlogSteps(), ActionWait: l.actionWait(),
 		Labels: shard.LabelMap(image.Labels), Due: image.Labels.GetDue(),
 	}
+	shard.DescribeTimers(d, slices.Values(image.Timers))
+	return d
 }
 
 // onceFlushed shows no step before it is on the tractor's disk.

@@ -44,6 +44,9 @@ func (s confinedState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusa
 		return refused
 	}
 	for _, message := range out.Messages {
+		if message.GetAnswer() != nil {
+			continue // It reaches only a subject that has asked.
+		}
 		if err := s.keys.Identity().CheckMessage(message.GetTo(), message.GetCommand()); err != nil {
 			return refusal.New(refusal.HandlerFailed, "%v", err)
 		}

@@ -123,16 +123,22 @@ func (n *lifetime) reachable(q shard.Queue) *tesselv1.Refusal {
 // deliver takes outbox items to the shard of their receiver or key. While that shard
 // is out of reach they stay in their outbox, and leave room for others.
 func (n *lifetime) deliver(outboxItems *pb.OutboxItems, done func(*pb.Result)) {
-	via, shard, why := n.wayTo(outboxItems.GetTo(), outboxItems.GetKey())
+	via, to, why := n.wayTo(outboxItems.GetTo(), outboxItems.GetKey())
 	if why != nil {
 		done(nil)
 		return
 	}
+	if via != n && via.roster.Format() < shard.HasQuestions {
+		if outboxItems, why = shard.BeforeQuestions(outboxItems); why != nil {
+			done(&pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: why})
+			return
+		}
+	}
 	if via != n {
-		done = via.untilClosed(n.labelMoments(outboxItems, via, shard, done))
+		done = via.untilClosed(n.labelMoments(outboxItems, via, to, done))
 		outboxItems = trace.FitMessages(outboxItems, via.roster.Format())
 	}
-	via.router.Submit(shard, &pb.Command{Command: &pb.Command_Deliver{Deliver: outboxItems}}, done)
+	via.router.Submit(to, &pb.Command{Command: &pb.Command_Deliver{Deliver: outboxItems}}, done)
 }
 
 // Send and Command refuse at once what a shard has no room for.

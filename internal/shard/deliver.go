@@ -13,7 +13,7 @@ func (m *Machine) deliver(front *pb.OutboxItems) *pb.Result {
 	asks := front.Gap && len(front.OutboxItems) == 0 && q.kind == toSubject && m.follows(journalsFillGaps)
 	refused := q.check()
 	if !asks {
-		refused = cmp.Or(refused, checkOutboxItems(q, front.OutboxItems))
+		refused = cmp.Or(refused, m.checkOutboxItems(q, front.OutboxItems))
 	}
 	if refused != nil {
 		return refuse(refused)
@@ -85,7 +85,7 @@ func (r *deliveryResult) of(front *pb.OutboxItems) *pb.Delivered {
 	return receipt
 }
 
-func checkOutboxItems(q queue, outboxItems []*pb.OutboxItem) (refused *tesselv1.Refusal) {
+func (a *applying) checkOutboxItems(q queue, outboxItems []*pb.OutboxItem) (refused *tesselv1.Refusal) {
 	if len(outboxItems) == 0 {
 		return invalid("there are no outbox items")
 	}
@@ -99,6 +99,9 @@ func checkOutboxItems(q queue, outboxItems []*pb.OutboxItem) (refused *tesselv1.
 			return invalid("an outbox item for a subject must hold a message")
 		default:
 			refused = cmp.Or(refused, checkCommand(message.Command, message.Data))
+			if IsExchange(message) {
+				refused = either(refused, a.checkExchange(message))
+			}
 		}
 	}
 	return refused
@@ -118,7 +121,8 @@ func (m *Machine) takeMessages(q queue, front *pb.OutboxItems) (count int, full 
 	}
 	before, in, dropped := h.LastSequence, intake{m: m, h: h, parked: h.Retired}, false
 	for _, outboxItem := range front.OutboxItems {
-		if lacks := to.lacks(outboxItem); lacks && h.Retired && m.dropsLate(h) {
+		exchange := IsExchange(outboxItem.GetMessage())
+		if lacks := to.lacks(outboxItem); lacks && h.Retired && !exchange && m.dropsLate(h) {
 			to.take(outboxItem)
 			dropped = true
 		} else if lacks {
@@ -130,12 +134,22 @@ func (m *Machine) takeMessages(q queue, front *pb.OutboxItems) (count int, full 
 			if echo := m.recovery.echoOfOutboxItem(outboxItem).Join(m.recovery.echoOfLoss(outboxItem)).Join(m.recovery.echoOfDelivery(q, front, outboxItem)); mayRepeat || outboxItem.LostSinceUnixMs != 0 || !m.endsOnArrival(h, outboxItem, echo) {
 				item.EchoMs, item.EchoUntilUnixMs = echo.Fields()
 			}
-			if full = in.check(item); full != nil {
+			if exchange {
+				message.Question, message.Answer, message.MayRepeat = outboxItem.GetMessage().Question, outboxItem.GetMessage().Answer, mayRepeat
+				full = m.checkExchangeable(h)
+			}
+			if full == nil && (!exchange || !h.Retired) {
+				full = in.check(item)
+			}
+			if full != nil {
 				break
 			}
-			if mayRepeat && !h.Retired {
+			switch {
+			case h.Retired && m.outboxes.turnBack(h, item):
+				dropped = true
+			case mayRepeat && !h.Retired:
 				in.holdForRuling(item)
-			} else {
+			default:
 				in.take(item)
 			}
 			to.take(outboxItem)

@@ -64,6 +64,7 @@ func (ob *outboxStore) discard(h *head, q queue, req *tesselv1.DiscardMessagesRe
 	key := slices.Concat(q.discardsKey().number(req.Through), placeOf(first.Position, first.Index), placeOf(last.Position, last.Index))
 	if ob.write(key, discarded); !h.Retired {
 		ob.inboxes.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Discarded{Discarded: discarded}})
+		ob.turnBackDiscarded(h, q, outboxItems, req)
 	}
 	ob.save(h)
 	return discarded, more

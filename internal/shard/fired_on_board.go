@@ -24,6 +24,8 @@ func (sc *timerStore) checkFiring(d *draft) *tesselv1.Refusal {
 		return invalid("a step that fires a timer on board takes no item")
 	case set.GetSetAt() != cause.SetAt:
 		return wrongState("timer %q has fired, or was cancelled or replaced", cause.Timer)
+	case set.Timer.Question.GetUnanswered():
+		return wrongState("timer %q is that of an unanswered question, and never fires", cause.Timer)
 	case set.Timer.When != nil:
 		return wrongState("timer %q waits for a tractor's presence, so only the site fires it", cause.Timer)
 	case !d.byTractor && set.Timer.Due.AsTime().UnixMilli() > sc.wallUnixMS:

@@ -136,6 +136,8 @@ const (
 	destinationsAreIndexed rule = 7
 	// grantsAreLogged makes a barrier count from a server's or a worker's last lease, and not from the fence.
 	grantsAreLogged rule = 7
+	// A message may be a question or an answer.
+	subjectsAsk rule = HasQuestions
 	// A refused message shows on its sender.
 	refusalsAreShown rule = ShowsRefusals
 	// A kind may drop the messages to its retired subjects.

@@ -178,7 +178,7 @@ func (pk *parkingStore) parkedRow(h *head, item *tesselv1.InboxItem) *tesselv1.P
 		}
 	}
 	pk.countParked(h, item, 1)
-	return &tesselv1.Parked{Id: item.Sequence, Item: item, Command: cmp.Or(item.GetMessage().GetCommand(), item.GetRequest().GetCommand())}
+	return &tesselv1.Parked{Id: item.Sequence, Item: item, Command: cmp.Or(item.GetMessage().GetCommand(), item.GetMessage().GetAnswer().GetCommand(), item.GetRequest().GetCommand())}
 }
 
 func (pk *parkingStore) writeParked(h *head, sender Sender, row *tesselv1.Parked) {

@@ -155,11 +155,11 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	d.Parked, d.ParkedCount = v.pageOfParked(h.subject, nil, share).Parked, uint32(h.ParkedItems)
 	d.Undelivered, d.UndeliveredCount = v.undelivered(h, share), uint32(h.OutboxItems)
 	v.describeMail(d, share)
-	owes, timers := share, share
+	owes := share
 	v.commitments.unsettled(h, func(row *commitment.Record) bool {
 		return gather(&owes, &d.Owes, withWaitsStart(v.explained(h, commitment.Shown(row)), row))
 	})
-	v.timers(h, func(set *tesselv1.SetTimer) bool { return gather(&timers, &d.Timers, set) })
+	DescribeTimers(d, func(visit func(*tesselv1.SetTimer) bool) { v.timers(h, visit) })
 	return &pb.Answer{Answer: &pb.Answer_Description{Description: d}}
 }
 

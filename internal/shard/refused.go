@@ -31,7 +31,7 @@ func untoldKey(r *tesselv1.RefusedMessage) rowKey { return untoldTable.of(r.To).
 // noteRefusedMessage follows a step that takes an inbox item.
 func (m *Machine) noteRefusedMessage(d *draft) {
 	message, why := d.taken.GetMessage(), d.entry.Request.GetRefusal()
-	if message == nil || why == nil {
+	if message == nil || why == nil || IsExchanged(message) { // The sender's code hears of that.
 		return
 	}
 	if !refusal.Is(why, refusal.Discarded) {

@@ -39,12 +39,14 @@ func RetiringAwaitsFinish() *tesselv1.Refusal {
 }
 
 // Obstacle names what a host too can see to stand in the way of a retirement, or returns "".
-func Obstacle(onTractor bool, unsettled, timers int64) string {
+func Obstacle(onTractor bool, unsettled, timers, questions int64) string {
 	switch {
 	case onTractor:
 		return "it is on a tractor"
 	case unsettled > 0:
 		return fmt.Sprintf("it has unsettled commitments: %d", unsettled)
+	case questions > 0:
+		return fmt.Sprintf("it has open questions: %d", questions)
 	case timers > 0:
 		return fmt.Sprintf("it has timers set: %d", timers)
 	default:
@@ -88,7 +90,8 @@ func (m *Machine) checkRetirement(d *draft) *tesselv1.Refusal {
 func (m *Machine) obstacle(d *draft, excused func(failure string) bool) string {
 	h := d.head
 	timers := h.TimerItems + d.timers.growth(weighTimer).items - m.excusedTimers(d, excused)
-	switch obstacle := Obstacle(d.byTractor, h.UnsettledItems+d.commitments.growth(weighCommitment).items, timers); {
+	questions := min(timers, h.openQuestions().items+d.timers.growth(weighQuestion).items)
+	switch obstacle := Obstacle(d.byTractor, h.UnsettledItems+d.commitments.growth(weighCommitment).items, timers-questions, questions); {
 	case obstacle != "":
 		return obstacle
 	case m.leavesHandlerFailing(d, excused):
@@ -100,15 +103,21 @@ func (m *Machine) obstacle(d *draft, excused func(failure string) bool) string {
 	}
 }
 
-// excusedTimers counts among the parked timers that a step leaves set.
-func (m *Machine) excusedTimers(d *draft, excused func(string) bool) (count int64) {
+// excusedTimers counts among the timers that a step leaves set, and that are parked or whose answers are.
+func (m *Machine) excusedTimers(d *draft, excused func(string) bool) int64 {
+	names := map[string]bool{}
 	m.findParked(d.head, func() rowKey { return parkedTable.of(d.head.subject) }, func(row *tesselv1.Parked) bool {
-		if fired := row.Item.GetTimer(); fired != nil && d.timers.find(fired.Name) == nil && row.Failure != nil && excused(row.Failure.Error()) {
-			count++
+		name, isSet := row.Item.GetTimer().GetName(), row.Item.GetTimer() != nil
+		if message := row.Item.GetMessage(); message.GetAnswer() != nil {
+			name = message.Answer.Question
+			isSet = Awaits(read[tesselv1.SetTimer](m.view, timerKey(d.head.subject, name)), message)
+		}
+		if isSet && d.timers.find(name) == nil && row.Failure != nil && excused(row.Failure.Error()) {
+			names[name] = true
 		}
 		return false
 	})
-	return count
+	return int64(len(names))
 }
 
 func (m *Machine) leavesHandlerFailing(d *draft, excused func(string) bool) bool {

@@ -185,6 +185,11 @@ func (m *Machine) check(d *draft) *pb.Result {
 	if d.entry.Messages != nil {
 		m.outboxes.draftMessages(d)
 	}
+	if (d.taken != nil || d.entry.Cause != nil || d.entry.Timers != nil || d.entry.Messages != nil) && d.touchesQuestions() {
+		if refused := m.checkQuestions(d); refused != nil {
+			return refuse(refused)
+		}
+	}
 	if d.stale {
 		if denied := m.recovery.checkStale(d); denied != nil {
 			return denied

@@ -56,9 +56,13 @@ func weighTimer(set *tesselv1.SetTimer) usage {
 	return usage{1, int64(set.Timer.SizeVT())}
 }
 
+var timerLimit = usage{limits.Timers, limits.TimerBytes}
+
 func (d *draft) checkTimerRoom() *tesselv1.Refusal {
-	return checkRoom("timers", usage{d.head.TimerItems, d.head.TimerBytes},
-		d.timers.growth(weighTimer), usage{limits.Timers, limits.TimerBytes})
+	if all, growth := (usage{d.head.TimerItems, d.head.TimerBytes}), d.timers.growth(weighTimer); growth.exceeds(all, timerLimit) {
+		return d.checkRoomApart(all, growth)
+	}
+	return nil
 }
 
 func (sc *timerStore) commitTimers(d *draft) {
@@ -83,12 +87,13 @@ func (sc *timerStore) commitTimers(d *draft) {
 	growth := d.timers.growth(weighTimer)
 	h.TimerItems += growth.items
 	h.TimerBytes += growth.bytes
+	d.countQuestions()
 }
 
 // fileTimer moves what fires a timer. Either may be nil.
 func (sc *timerStore) fileTimer(subject string, before, after *tesselv1.SetTimer) {
 	alarm := func(room rowKey, timer *tesselv1.Timer) rowKey {
-		if timer.GetWhen() != nil {
+		if !Fires(timer) {
 			return nil
 		}
 		return room.alarm(timer.GetDue(), subject, timerAlarm, timer.GetName())

@@ -14,7 +14,7 @@ import (
 )
 
 // A retired subject has no holder and no inbox, so its shard sees to all that comes for it. It refuses
-// requests, parks messages with no try to come, and notes evidence against a settlement in the commitment's row.
+// requests, turns questions and replies back, parks other messages with no try to come, and notes evidence against a settlement in the commitment's row.
 
 // A reader of a state may be left to replay shortJournal entries, unless a snapshot has over smallStateBytes, which an app copies at each event.
 const shortJournal, smallStateBytes = 1000, 4 << 10
@@ -67,6 +67,7 @@ func (m *Machine) closeInbox(h *head) {
 	for _, item := range m.inbox(h, 0, page{items: unbounded, bytes: unbounded}).Items {
 		m.inboxes.dequeue(h, item)
 		switch {
+		case item.ParkedId == 0 && m.outboxes.turnBack(h, item):
 		case item.GetMessage() != nil && item.ParkedId == 0 && m.dropsLate(h):
 		case item.GetMessage() != nil, item.GetRequest() != nil:
 			item.Discard = nil // No entry can record that now.
@@ -79,7 +80,9 @@ func (m *Machine) closeInbox(h *head) {
 		return
 	}
 	for _, row := range rowsUnder[tesselv1.Parked](m.view, parkedTable.of(h.subject)) {
-		m.parking.strand(h, row)
+		if m.parking.strand(h, row); m.outboxes.turnBack(h, row.Item) {
+			m.parking.removeParked(h, SenderOf(row.Item), row)
+		}
 	}
 }
 

@@ -29,7 +29,7 @@ func (a *applying) date(moment *tesselv1.Uptime) (unixMS int64) {
 
 // MarkUndated notes how long an entry meant a timer to wait from a moment, which may be nil.
 func MarkUndated(set *tesselv1.SetTimer, entry *tesselv1.Entry, moment *tesselv1.Uptime) {
-	if moment == nil || set.Timer.Due == nil {
+	if moment == nil || set.Timer.Due == nil || set.Timer.Question.GetUnanswered() {
 		return
 	}
 	if wait := set.Timer.Due.AsTime().UnixMilli() - entry.Time.AsTime().UnixMilli(); wait > 0 {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -25,7 +26,7 @@ func (v *view) undelivered(h *head, room page) (list []*tesselv1.Undelivered) {
 		v.scan(q.outboxItemKey(span(first).first()), q.key(outboxItemTable).end(), func(_, value []byte) bool {
 			if u.Count == 0 {
 				outboxItem := decode[pb.OutboxItem](value)
-				u.Command, u.Position = outboxItem.GetMessage().GetCommand(), outboxItem.Position
+				u.Command, u.Position = cmp.Or(outboxItem.GetMessage().GetCommand(), outboxItem.GetMessage().GetAnswer().GetCommand()), outboxItem.Position
 			}
 			u.Count++
 			return u.Count < countedOutboxItems

@@ -22,7 +22,9 @@ func (ob *outboxStore) noteUnkept(q queue, delivery []*pb.OutboxItem, site *pb.S
 	}
 	row.Forcings = min(row.Forcings, forcings)
 	for _, outboxItem := range delivery {
-		row.Stretches = stretchTo(row.Stretches, outboxItem)
+		if outboxItem.Index < firstTurnedBack { // No journal has any other.
+			row.Stretches = stretchTo(row.Stretches, outboxItem)
+		}
 	}
 	ob.write(q.key(unkeptTable), row)
 }

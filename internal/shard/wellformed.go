@@ -136,10 +136,10 @@ func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 		refused = cmp.Or(refused, checkSubject(gone.To), checkName("who discards them", gone.By), checkReason(gone.Reason))
 	}
 	if e.Parked != nil {
-		refused = cmp.Or(refused, checkParking(e))
+		refused = cmp.Or(refused, checkParking(e), a.checkQuestionCause(e.Parked.Cause))
 	}
 	if e.Cause != nil {
-		refused = cmp.Or(refused, checkCause(e.Cause))
+		refused = cmp.Or(refused, checkCause(e.Cause), a.checkQuestionCause(e.Cause))
 		if !a.follows(startsHaveTerms) {
 			e.Cause.SetAt = 0 // As a replica of that format's release does not see it.
 		}
@@ -157,9 +157,15 @@ func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 	}
 	for _, message := range e.Messages {
 		refused = cmp.Or(refused, checkSubject(message.To), checkCommand(message.Command, message.Data))
+		if IsExchange(message) {
+			refused = either(refused, a.checkExchange(message))
+		}
 	}
 	for _, timer := range e.Timers {
 		refused = cmp.Or(refused, checkName("a timer's name", timer.Name), checkTime(timer.Due), checkPresence(timer.When), checkCommand(timer.Command, timer.Data))
+		if timer.Question != nil {
+			refused = either(refused, a.checkQuestionTimer(timer))
+		}
 	}
 	return refused
 }

@@ -36,12 +36,12 @@ func (r *record) judge() error {
 func judgeMessages(sender, receiver []*tesselv1.Entry, parked []uint64) error {
 	var sent, applied []uint64
 	for _, e := range sender {
-		if len(e.Messages) > 0 {
+		if len(e.Messages) > 0 && e.Messages[0].Question == nil && e.Messages[0].Answer == nil {
 			sent = append(sent, e.Position)
 		}
 	}
 	for _, e := range receiver {
-		if e.Cause.GetFrom() != "" {
+		if e.Cause.GetFrom() != "" && e.Cause.Question == nil {
 			applied = append(applied, e.Cause.FromPosition)
 		}
 	}

@@ -1,5 +1,5 @@
 // Package errand checks the promises of retiring, through the public API alone. An errand is a subject
-// that retires while requests and messages are on their way to it. The black-box check and the seeded days both run some.
+// that retires while requests, messages and questions are on their way to it. The black-box check and the seeded days both run some.
 package errand
 
 import (
@@ -23,7 +23,7 @@ const (
 	ways
 )
 
-// note is the kind's one command. Its text is recorded, and then its subject does what else it asks for.
+// note is the data of the kind's main command. Its text is recorded, and then its subject does what else it asks for.
 type note struct {
 	Text string
 	// Then goes to the subject To, or else becomes a timer for Due.
@@ -31,6 +31,9 @@ type note struct {
 	To           string
 	Due          time.Time
 	Owes, Retire bool
+	// Asks is a subject to put a question to.
+	Asks      string
+	Withdraws bool
 }
 
 var (
@@ -47,6 +50,8 @@ func defineTake() (take *tessel.CommandType[note, tessel.None]) {
 			take.Tell(d, n.To, *n.Then)
 		case n.Then != nil:
 			take.Schedule(d, "last", n.Due, *n.Then)
+		case n.Asks != "":
+			askOf(d, n)
 		case n.Owes:
 			chore.Owe(d, n.Text)
 		}

@@ -24,7 +24,7 @@ const (
 
 // record is what was seen of one errand, and of the courier that sends it messages.
 type record struct {
-	subject, courier string
+	subject, courier, partner string
 
 	mu sync.Mutex
 	// answers has the final receipts of each request to the errand, by its text.
@@ -44,6 +44,7 @@ type run struct {
 func Run(ctx context.Context, c *client.Client, site, courierSite string, number int, random *rand.Rand) error {
 	r := &run{client: c}
 	r.subject, r.courier = fmt.Sprint(site, "/", kindName, "/", number), fmt.Sprint(courierSite, "/", kindName, "/courier-", number)
+	r.partner = fmt.Sprint(courierSite, "/", kindName, "/partner-", number)
 	r.answers, r.parked = map[string][]*tesselv1.Receipt{}, map[uint64]*tesselv1.Parked{}
 	sweeping, stop := context.WithCancel(ctx)
 	var sweeper sync.WaitGroup
@@ -87,6 +88,10 @@ func (r *run) visit(ctx context.Context, ending way, random *rand.Rand) error {
 		soon(func() error { return r.tell(ctx, note{Text: fmt.Sprint("message-", i)}) })
 	}
 	soon(func() error { return r.end(ctx, ending) })
+	for i := range visitors / 2 {
+		soon(func() error { return r.question(ctx, fmt.Sprint("question-", i)) })
+		soon(func() error { return r.ask(ctx, note{Text: fmt.Sprint("asks-", i), Asks: r.partner, Withdraws: true}) })
+	}
 	return visits.Wait()
 }
 
@@ -118,12 +123,14 @@ func (r *run) conclude(ctx context.Context) (err error) {
 		func() error { return r.ask(ctx, note{Text: "first"}) },
 		func() error { return r.ask(ctx, note{Text: afterwards}) },
 		func() error { return r.tell(ctx, note{Text: "late"}) },
+		func() error { return r.question(ctx, "late") },
 		func() error {
 			return r.await(ctx, r.courier, func(d *tesselv1.Description) bool { return d.UndeliveredCount+d.InboxCount == 0 })
 		},
 		func() error { return insist(ctx, r.sweep) },
 		func() error { return r.read(ctx, r.subject, &r.journal) },
 		func() error { return r.read(ctx, r.courier, &r.courierJournal) },
+		func() error { return r.awaitPartner(ctx) },
 	} {
 		if err = stage(); err != nil {
 			break

@@ -64,7 +64,7 @@ func describe(d *tesselv1.Description, title string) string {
 	s.add("provisional", counted(d.ProvisionalCount, "the last %d entries"))
 	s.add("rejected", counted(d.RejectedCount, "%d steps, which tessel subject rejected lists"))
 	s.add("did", list(d.Recent, 0, func(e *tesselv1.JournalEntry) string { return Entry(e.Entry) })...)
-	if d.OwesCount+d.ParkedCount+d.UndeliveredCount == 0 && len(d.Parked) == 0 {
+	if d.OwesCount+d.ParkedCount+d.UndeliveredCount == 0 && len(d.Unanswered) == 0 && len(d.Parked) == 0 {
 		s.add("owes", "nothing")
 	}
 	s.add("owes", list(d.Owes, d.OwesCount, func(c *tesselv1.Commitment) string {
@@ -78,6 +78,7 @@ func describe(d *tesselv1.Description, title string) string {
 	s.add("inbox", list(d.Inbox, d.InboxCount, func(item *tesselv1.InboxItem) string {
 		return fmt.Sprintf("%d  %s", item.Sequence, inboxItem(item))
 	})...)
+	s.addQuestions(d)
 	s.add("timers", list(d.Timers, 0, setTimer)...)
 	return s.text()
 }
@@ -143,11 +144,9 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 		}
 	}
 	for _, m := range e.Messages {
-		facts = append(facts, "message to "+Text(m.To)+": "+named(m.Command, m.Data))
+		facts = append(facts, message(m, "to "+Text(m.To)))
 	}
-	for _, t := range e.Timers {
-		facts = append(facts, "timer "+timer(t))
-	}
+	facts = append(facts, timerFacts(e)...)
 	if facts = append(facts, labelFacts(e)...); e.Discarded != nil {
 		facts = append(facts, discardedMessages(e.Discarded))
 	}
@@ -185,6 +184,9 @@ func Retired(r *tesselv1.RetireSubjectResponse) string {
 }
 
 func cause(c *tesselv1.Cause) string {
+	if c.Question != nil {
+		return questionCause(c)
+	}
 	if c.SetAt != 0 {
 		return fmt.Sprintf("timer %s fired on board: %s", Text(c.Timer), Text(c.Command))
 	}
@@ -213,7 +215,7 @@ func inboxItem(item *tesselv1.InboxItem) string {
 	case *tesselv1.InboxItem_Request:
 		return "request " + named(what.Request.GetCommand(), what.Request.GetData())
 	case *tesselv1.InboxItem_Message:
-		return "message from " + Text(what.Message.GetFrom()) + ": " + named(what.Message.GetCommand(), what.Message.GetData())
+		return message(what.Message, "from "+Text(what.Message.GetFrom()))
 	case *tesselv1.InboxItem_Timer:
 		return "timer " + Text(what.Timer.GetName()) + " fired"
 	case *tesselv1.InboxItem_Overdue:

@@ -41,7 +41,7 @@ type State interface {
 type Twinned interface{ Copies() int }
 
 // Input is one thing for a subject to decide on. Exactly one of Command,
-// Settled and Overdue is set.
+// Settled and Overdue is set, unless Question says that it is an answer.
 type Input struct {
 	Subject string
 	// Position is that of the journal's head, before this step.
@@ -64,6 +64,8 @@ type Input struct {
 	Timer string
 	// Late says that the timer fired well after it was due.
 	Late bool
+	// Question is nil unless the input is part of one.
+	Question *Question
 
 	// Settled is a commitment that this step fulfils or cancels.
 	Settled *tesselv1.Commitment
@@ -85,6 +87,8 @@ type Output struct {
 	Due    *tesselv1.Due
 	// Retire makes the step the subject's last.
 	Retire bool
+	// AnswersLater keeps the question that is decided open.
+	AnswersLater bool
 	// Unreadable goes with a refusal: this code does not know the command or cannot decode it, as other code may.
 	Unreadable bool
 	// Undecided goes with a refusal too: the handler did not run to its end. Only such a one may be retryable.

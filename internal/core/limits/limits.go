@@ -69,6 +69,9 @@ const (
 	UnsettledBytes = 4 << 20
 	Timers         = 1_000
 	TimerBytes     = 1 << 20
+	// Questions and QuestionBytes count those that it waits on, and those that it has yet to answer.
+	Questions     = 10_000
+	QuestionBytes = 4 << 20
 	// Followers counts the unsettled commitments that follow another. One step may have to mark them all.
 	Followers = 256
 	// ReleasedAhead counts those that a tractor holds released before their turn.

@@ -38,6 +38,8 @@ const (
 	HandlerHung Code = "handler_hung"
 	// Discarded means that an operator gave up a parked item.
 	Discarded Code = "discarded"
+	// Late means that a reply came after its question had ended.
+	Late Code = "late"
 	// MayRepeat means that a message is parked since its sender may have sent it before a restore or an abandonment.
 	MayRepeat Code = "may_repeat"
 	// NeedsDate means that a request may have run in steps that its site has lost, and that only its date can tell.

@@ -35,6 +35,9 @@ func confineMessages(upload *pb.Upload, id pki.Identity) *tesselv1.Refusal {
 		if err := message.UnmarshalVTUnsafe(value); err != nil {
 			return err
 		}
+		if message.Answer != nil {
+			return nil // The shard lets it reach only a subject that has asked.
+		}
 		return id.CheckMessage(message.To, message.Command)
 	}
 	for _, entry := range upload.GetEntries() {

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/host/calls"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // A tractor fires its subject's timers and deadlines itself, once the site's clock has surely come to them.
@@ -118,7 +119,7 @@ func (a *Subject) nextAlarm(now env.Bounds) (next alarm, due time.Time, found bo
 	}
 	for set := range a.view.Timers() {
 		switch at := set.Timer.Due.AsTime(); {
-		case set.Timer.When != nil:
+		case !shard.Fires(set.Timer):
 		case now.Earliest.Before(at), !a.timerWaits(set):
 			consider(alarm{subject: a.ID, name: set.Timer.Name, setAt: set.SetAt}, at)
 		}

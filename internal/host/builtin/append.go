@@ -23,7 +23,7 @@ func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 	request := new(tesselv1.Append)
 	var err error
 	switch {
-	case in.Settled != nil, in.Overdue != nil:
+	case in.Settled != nil, in.Overdue != nil, in.Question.Answers():
 		return nil
 	case in.Command == appendProto:
 		room := callRooms.Get().(*callRoom)

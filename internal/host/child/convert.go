@@ -13,7 +13,7 @@ import (
 func inputOf(in *kind.Input) *input {
 	return &input{
 		Subject: in.Subject, Position: in.Position, Now: in.Now.UnixMilli(), OnBoard: in.OnBoard, TimeInDoubt: in.TimeInDoubt,
-		Command: in.Command, Data: string(in.Data), From: in.From, Timer: in.Timer, Late: in.Late,
+		Command: in.Command, Data: string(in.Data), From: in.From, Timer: in.Timer, Late: in.Late, Question: questionOf(in.Question),
 	}
 }
 

@@ -27,6 +27,11 @@ func (s *state) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 		if r.Commitment = owedOf(c); in.Settled != nil {
 			r.Commitment.Outcome = outcomeOf(c)
 		}
+	} else if in.Question.Answers() && !s.kind.hasHandler(in.AnswerHandler()) {
+		return in.Unhandled(out)
+	} else if in.Question.Answers() && !utf8.Valid(in.Question.Reply) {
+		out.Unreadable = true
+		return refusal.New(refusal.Invalid, "the reply to command %q is not JSON", in.Question.Command)
 	} else if !utf8.Valid(in.Data) {
 		out.Unreadable = true
 		return refusal.New(refusal.Invalid, "command %q: its data is not JSON", in.Command)
@@ -69,7 +74,7 @@ func (s *state) decide(r *request, newID func() string) (*answer, *tesselv1.Refu
 		case got.WantsIDs == 0:
 			return got, nil
 		case max(got.WantsIDs, ids) > limits.Unsettled:
-			return nil, refusal.New(refusal.TooLarge, "the step opens %d commitments; the limit is %d", got.WantsIDs, limits.Unsettled)
+			return nil, refusal.New(refusal.TooLarge, "the step opens %d commitments and questions; the limit is %d", got.WantsIDs, limits.Unsettled)
 		}
 		ids = max(got.WantsIDs, 2*ids)
 	}
@@ -102,8 +107,8 @@ func (k *childKind) read(got *answer, in *input, out *kind.Output) error {
 		}
 		out.Opens = append(out.Opens, kind.Open{ID: open.ID, Promise: action.promise(open)})
 	}
-	for _, m := range got.Messages {
-		out.Messages = append(out.Messages, &tesselv1.Message{To: m.To, Command: m.Command, Data: []byte(m.Data)})
+	if err := k.readMessages(got, in, out); err != nil {
+		return err
 	}
 	own, _ := subject.Parse(in.Subject)
 	for _, t := range got.Timers {

@@ -22,6 +22,7 @@ type kindDefinition struct {
 	Internal          []string           `json:"internal"`
 	Events            []form             `json:"events"`
 	Actions           []actionDefinition `json:"actions"`
+	Answers           []answerHandler    `json:"answers"`
 	DropsLateMessages bool               `json:"dropsLateMessages"`
 }
 
@@ -97,17 +98,18 @@ type event struct {
 }
 
 type input struct {
-	Subject     string   `json:"subject"`
-	Position    uint64   `json:"position"`
-	Now         int64    `json:"now"`
-	IDs         []string `json:"ids"`
-	OnBoard     bool     `json:"onBoard,omitempty"`
-	TimeInDoubt bool     `json:"timeInDoubt,omitempty"`
-	Command     string   `json:"command,omitempty"`
-	Data        string   `json:"data,omitempty"`
-	From        string   `json:"from,omitempty"`
-	Timer       string   `json:"timer,omitempty"`
-	Late        bool     `json:"late,omitempty"`
+	Subject     string    `json:"subject"`
+	Position    uint64    `json:"position"`
+	Now         int64     `json:"now"`
+	IDs         []string  `json:"ids"`
+	OnBoard     bool      `json:"onBoard,omitempty"`
+	TimeInDoubt bool      `json:"timeInDoubt,omitempty"`
+	Command     string    `json:"command,omitempty"`
+	Data        string    `json:"data,omitempty"`
+	From        string    `json:"from,omitempty"`
+	Timer       string    `json:"timer,omitempty"`
+	Late        bool      `json:"late,omitempty"`
+	Question    *question `json:"question,omitempty"`
 }
 
 // promise is a commitment as a handler opens it.
@@ -166,7 +168,7 @@ type answer struct {
 }
 
 type decision struct {
-	// WantsIDs is how many commitments the handler opens, if it was given too few ids.
+	// WantsIDs is how many commitments and questions the handler opens, if it was given too few ids.
 	WantsIDs int               `json:"wantsIds"`
 	Refusal  *refused          `json:"refusal"`
 	Reply    string            `json:"reply"`
@@ -178,6 +180,8 @@ type decision struct {
 	Retire   bool              `json:"retire"`
 	Labels   map[string]string `json:"labels"`
 	Due      *due              `json:"due"`
+	// AnswersLater is as in kind.Output.
+	AnswersLater bool `json:"answersLater"`
 }
 
 // due clears the due time if it has no time.
@@ -190,13 +194,15 @@ type refused struct {
 	Code   string `json:"code"`
 	Reason string `json:"reason"`
 	// Unreadable is as in kind.Output.
-	Unreadable bool `json:"unreadable"`
+	Unreadable bool `json:"unreadable,omitempty"`
 }
 
 type message struct {
-	To      string `json:"to"`
-	Command string `json:"command"`
-	Data    string `json:"data"`
+	To      string     `json:"to"`
+	Command string     `json:"command"`
+	Data    string     `json:"data"`
+	Asks    *asking    `json:"asks"`
+	Answers *answering `json:"answers"`
 }
 
 type timer struct {

@@ -88,6 +88,9 @@ func checkMessage(message *tesselv1.Message) error {
 	if len(message.Data) > limits.RequestBytes {
 		return fmt.Errorf("a message has %d bytes; the limit is %d", len(message.Data), limits.RequestBytes)
 	}
+	if message.Answer != nil {
+		return checkAnswer(message.Answer)
+	}
 	return subject.CheckName("command", message.Command)
 }
 
@@ -124,29 +127,30 @@ func (d *Draft) checkTimers(timers []*tesselv1.Timer) *tesselv1.Refusal {
 			return refusal.New(refusal.TooLarge, "timer %q has %d bytes; the limit is %d", timer.Name, len(timer.Data), limits.RequestBytes)
 		}
 	}
-	if count, bytes := d.timersAfter(timers); count > limits.Timers || bytes > limits.TimerBytes {
+	set, questions := d.timersAfter(timers)
+	if set.count > limits.Timers || set.bytes > limits.TimerBytes {
 		return refusal.New(refusal.TooLarge, "the step leaves %d timers of %d bytes; the limits are %d and %d",
-			count, bytes, limits.Timers, limits.TimerBytes)
+			set.count, set.bytes, limits.Timers, limits.TimerBytes)
 	}
-	return nil
+	return d.checkQuestionRoom(questions)
 }
 
-// timersAfter counts those that are set once some more are set or cancelled.
-func (d *Draft) timersAfter(timers []*tesselv1.Timer) (count, bytes int) {
+// timersAfter counts those that are set once some more are set or cancelled, and the questions' apart.
+func (d *Draft) timersAfter(timers []*tesselv1.Timer) (set, questions amount) {
 	last := make(map[string]*tesselv1.Timer, len(timers))
 	for _, timer := range timers {
 		last[timer.Name] = timer
 	}
-	count, bytes = len(d.view.timers), d.view.timerBytes
+	after := d.view.timerCounts
 	for name, timer := range last {
 		if old := d.view.timers[name]; old != nil {
-			count, bytes = count-1, bytes-old.Timer.SizeVT()
+			after.add(old.Timer, -1)
 		}
 		if timer.Due != nil {
-			count, bytes = count+1, bytes+timer.SizeVT()
+			after.add(timer, 1)
 		}
 	}
-	return count, bytes
+	return after.plain, after.questions
 }
 
 func (d *Draft) checkKeys(opens []kind.Open) (refused *tesselv1.Refusal) {

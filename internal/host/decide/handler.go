@@ -93,6 +93,9 @@ func (d *Draft) Handler() string {
 	if c := cmp.Or(d.in.Settled, d.in.Overdue); c != nil {
 		return "commitment " + c.Id
 	}
+	if d.in.Question.Answers() {
+		return "the answer to " + d.in.Question.Command
+	}
 	return d.in.Command
 }
 
@@ -166,6 +169,11 @@ func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 	if refused != nil {
 		refused = final(refused)
 		return refused, !d.out.Unreadable && !refusal.Is(refused, refusal.HandlerFailed), nil
+	}
+	if d.in.Question != nil || d.out.Messages != nil || d.out.Timers != nil {
+		if refused, own := d.completeQuestions(&d.out); refused != nil {
+			return refused, own, nil
+		}
 	}
 	if refused := d.admit(&d.out); refused != nil {
 		return refused, false, nil

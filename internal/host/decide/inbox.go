@@ -88,6 +88,10 @@ func (d *Draft) expired(at string) *tesselv1.Refusal {
 }
 
 func (d *Draft) delivered(message *tesselv1.Delivery, discard *tesselv1.Refusal) {
+	if shard.IsExchanged(message) {
+		d.exchanged(message, discard)
+		return
+	}
 	cause := &tesselv1.Cause{Command: message.Command, From: message.From, FromPosition: message.Position}
 	d.command(kind.Input{Command: message.Command, Data: message.Data, From: message.From}, cause, discard)
 }
@@ -105,7 +109,11 @@ func (d *Draft) timerFired(fired *tesselv1.FiredTimer, discard *tesselv1.Refusal
 	d.echo(shard.EchoIn(set))
 	timer := set.Timer
 	cause := &tesselv1.Cause{Command: timer.Command, Timer: timer.Name}
-	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: timer.When == nil && d.now.Sub(timer.Due.AsTime()) > lateAfter}, cause, discard)
+	in := kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: timer.When == nil && d.now.Sub(timer.Due.AsTime()) > lateAfter}
+	if timer.Question != nil {
+		timedOut(timer, &in, cause)
+	}
+	d.command(in, cause, discard)
 	if d.step.Entry.Parked != nil {
 		d.view.putTimer(set)
 	}

@@ -25,7 +25,7 @@ func (d *Draft) accepted(in kind.Input, parking *tesselv1.Parking, discard *tess
 // command decides a message or a timer. Nobody waits for it, so its reply is not recorded.
 func (d *Draft) command(in kind.Input, cause *tesselv1.Cause, discard *tesselv1.Refusal) {
 	if refused := d.accepted(in, &tesselv1.Parking{Cause: cause}, discard); refused != nil {
-		d.record(Request{Command: in.Command}).Refusal = refused
+		d.record(Request{Command: cause.Command}).Refusal = refused
 	}
 	if d.step.Entry.Parked == nil {
 		d.step.Entry.Cause = cause

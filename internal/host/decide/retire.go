@@ -11,11 +11,11 @@ func (d *Draft) checkRetirement(out *kind.Output) *tesselv1.Refusal {
 	if !out.Retire && d.step.Entry.Retires == nil {
 		return nil
 	}
-	timers, _ := d.timersAfter(out.Timers)
-	if d.in.Timer != "" && d.wasParked {
-		timers = 0 // The others may be parked for this one.
+	timers, questions := d.timersAfter(out.Timers)
+	if (d.in.Timer != "" || d.in.Question.Answers()) && d.wasParked {
+		timers.count, questions.count = 0, 0 // The others may be parked for this one.
 	}
-	if obstacle := shard.Obstacle(d.host.OnTractor(), int64(d.view.owed.count+len(out.Opens)), int64(timers)); obstacle != "" {
+	if obstacle := shard.Obstacle(d.host.OnTractor(), int64(d.view.owed.count+len(out.Opens)), int64(timers.count), int64(questions.count)); obstacle != "" {
 		return shard.CannotRetire(d.view.subject, obstacle)
 	}
 	if d.defersRetirement() {

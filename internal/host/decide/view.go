@@ -43,12 +43,26 @@ type View struct {
 	// Provenance is the state's. It is shared, and so never changed in place.
 	Provenance *tesselv1.Provenance
 
-	state      kind.State
-	owed       owed
-	timers     map[string]*tesselv1.SetTimer
-	timerBytes int
+	state  kind.State
+	owed   owed
+	timers map[string]*tesselv1.SetTimer
+	timerCounts
 	// undatedTimers spares other subjects a search for them.
 	undatedTimers int
+}
+
+// amount is a number of things, and their encoded size.
+type amount struct{ count, bytes int32 }
+
+// timerCounts has the questions' timers apart from the others, since they have their own limit.
+type timerCounts struct{ plain, questions amount }
+
+func (c *timerCounts) add(timer *tesselv1.Timer, sign int32) {
+	sum := &c.plain
+	if timer.Question != nil {
+		sum = &c.questions
+	}
+	sum.count, sum.bytes = sum.count+sign, sum.bytes+sign*int32(timer.SizeVT())
 }
 
 // NewView starts from an image, for a run that holds the subject or, if it is
@@ -160,7 +174,7 @@ func (v *View) Spoiled() bool { return v.spoiled || v.tampered }
 
 // Bytes is the encoded size of the unsettled commitments and the timers.
 func (v *View) Bytes() int {
-	return v.owed.bytes + v.timerBytes + (v.owed.count+len(v.timers))*itemBytes
+	return v.owed.bytes + int(v.plain.bytes+v.questions.bytes) + (v.owed.count+len(v.timers))*itemBytes
 }
 
 // Copies is how many the state keeps of itself.
@@ -207,7 +221,7 @@ func (v *View) putTimer(set *tesselv1.SetTimer) {
 		v.timers = map[string]*tesselv1.SetTimer{}
 	}
 	v.timers[set.Timer.Name] = set
-	if v.timerBytes += set.Timer.SizeVT(); set.Undated != nil {
+	if v.add(set.Timer, 1); set.Undated != nil {
 		v.undatedTimers++
 	}
 }
@@ -226,8 +240,11 @@ func (v *View) endEcho(ruling *tesselv1.EchoEnding) {
 }
 
 func (v *View) dropTimer(name string) {
-	v.timerBytes -= v.timers[name].GetTimer().SizeVT()
-	if v.timers[name].GetUndated() != nil {
+	set := v.timers[name]
+	if set == nil {
+		return
+	}
+	if v.add(set.Timer, -1); set.Undated != nil {
 		v.undatedTimers--
 	}
 	delete(v.timers, name)

@@ -24,7 +24,9 @@ func (p *post) note(entry *tesselv1.Entry) {
 		p.timers = slices.DeleteFunc(p.timers, func(set string) bool { return set == name })
 	}
 	p.unheard += len(entry.GetMessages())
-	if cause := entry.GetCause(); cause.GetFrom() != "" {
+	if cause := entry.GetCause(); cause.GetFrom() != "" && cause.Question != nil {
+		p.unheard-- // A refusal has no event.
+	} else if cause.GetFrom() != "" {
 		p.unheard -= len(entry.Events)
 	} else if cause != nil && len(entry.Events) > 0 {
 		unset(cause.Timer)

@@ -30,26 +30,38 @@ func mailOf(step *scenario.Step, meant record.Time) *mail {
 type post struct {
 	plan          *scenario.Plan
 	message, ring *tessel.CommandType[blob, tessel.None]
+	// desk is nil unless the plan has questions.
+	desk *desk
 }
 
 func definePost(kind *tessel.Kind[state], noted *tessel.EventType[blob], plan *scenario.Plan) post {
-	return post{
+	p := post{
 		plan: plan,
 		message: tessel.Command(kind, "message", func(d *tessel.Decision, _ state, data blob) error {
 			noted.Record(d, data)
 			return nil
 		}),
 		ring: tessel.Command(kind, "ring", func(d *tessel.Decision, _ state, data blob) error {
-			// Not d.Now, which a fault may have moved.
-			noted.Record(d, record.Firing{Data: data, At: record.TimeOf(time.Now())}.Marshal())
+			noted.Record(d, firing(data))
 			return nil
 		}),
 	}
+	if plan.Questions {
+		p.desk = defineDesk(kind, noted)
+	}
+	return p
+}
+
+// firing does not go by d.Now, which a fault may have moved.
+func firing(data blob) blob {
+	return record.Firing{Data: data, At: record.TimeOf(time.Now())}.Marshal()
 }
 
 func (p post) send(d *tessel.Decision, step record.StepID, m *mail) {
 	for i := range int(m.Messages) {
-		p.message.Tell(d, p.plan.SubjectID(m.To), record.AppendPayload(nil, step, i, mailBytes))
+		if to, data := p.plan.SubjectID(m.To), record.AppendPayload(nil, step, i, mailBytes); p.desk == nil || !p.desk.ask(d, to, data, m.Meant) {
+			p.message.Tell(d, to, data)
+		}
 	}
 	switch name := fmt.Sprint("timer", m.Timer); {
 	case m.Timer == 0:

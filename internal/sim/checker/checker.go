@@ -141,6 +141,7 @@ func (c *checker) concludeAll() {
 			s.concludeReaders()
 			s.concludeMessages()
 			s.concludeTimers()
+			s.concludeQuestions()
 		}
 	})
 }

@@ -38,6 +38,8 @@ type journal struct {
 	// told has the messages that it sent, by receiver, and heard those that it applied, by sender.
 	told, heard map[string][]message
 	timers      map[string]timer
+	// asked and taken have the questions that it sent and received, by id.
+	asked, taken map[string]*question
 }
 
 // refusal is an entry that refuses a request.
@@ -113,6 +115,7 @@ func (s *subject) auditPage(a *auditor, page *record.Journal) error {
 		}
 		s.foldMessages(e)
 		s.foldTimers(e)
+		s.foldQuestions(e)
 		s.checkSyncs(link.Hash)
 		s.foldCommitments(e)
 		s.checkRetirement(e)

@@ -39,18 +39,23 @@ func (s *subject) checkMail(w *written) {
 		s.broke(Messages, "a step was saved with other messages than it sent", w.fact(),
 			found("it has %d message(s), and should have %d for %s", len(w.Messages), mail.Messages, s.checker.subjects[mail.To].id))
 	}
-	if len(w.Timers) != int(count(mail.Timer != 0)) || mail.Timer != 0 && mail.Cancel != (w.Timers[0].Due == nil) {
+	timers := slices.DeleteFunc(slices.Clone(w.Timers), func(t *tesselv1.Timer) bool { return t.Question != nil })
+	if len(timers) != int(count(mail.Timer != 0)) || mail.Timer != 0 && mail.Cancel != (timers[0].Due == nil) {
 		s.broke(Timers, "a step was saved with another timer than it set", w.fact(), found("it has the timers %v", w.Timers))
 	}
 }
 
 // checkCaused is for the entry of a message or a timer. Only an event shows that its handler ran.
 func (s *subject) checkCaused(e *tesselv1.Entry) {
+	q := e.Cause.Question
+	if q != nil && e.Cause.From != "" {
+		file(&s.journal.heard, e.Cause.From, message{e.Cause.FromPosition, e.Position, exchangeContent(q.Id, q.Part)})
+	}
 	for _, event := range e.Events {
 		s.journal.tally.Add(event.Data)
 		if e.Cause.From == "" {
 			s.checkFiring(e, event.Data)
-		} else {
+		} else if q == nil {
 			file(&s.journal.heard, e.Cause.From, message{e.Cause.FromPosition, e.Position, xxhash.Sum64(event.Data)})
 		}
 	}
@@ -58,7 +63,7 @@ func (s *subject) checkCaused(e *tesselv1.Entry) {
 
 func (s *subject) foldMessages(e *tesselv1.Entry) {
 	for _, m := range e.Messages {
-		file(&s.journal.told, m.To, message{sentAt: e.Position, content: xxhash.Sum64(m.Data)})
+		file(&s.journal.told, m.To, message{sentAt: e.Position, content: contentOf(m)})
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	Answered    Promise = "answered"
 	Messages    Promise = "messages"
 	Timers      Promise = "timers"
+	Questions   Promise = "questions"
 )
 
 func newVerdicts() []Verdict {
@@ -40,6 +41,7 @@ func newVerdicts() []Verdict {
 		{Promise: Answered, Statement: "Every request is answered, or its caller sees the connection fail. Every queued request runs or is refused."},
 		{Promise: Messages, Statement: "Every message of a saved step is applied once, in its sender's order. No other is applied."},
 		{Promise: Timers, Statement: "Every timer that is not replaced or cancelled fires once, and not early. No other fires."},
+		{Promise: Questions, Statement: "Every question ends once, with its receiver's answer or a timeout. Every reply reaches one handler: in time, late, or back at its sender."},
 	}
 }
 

@@ -30,7 +30,7 @@ func (s *subject) foldTimers(e *tesselv1.Entry) {
 	j := &s.journal
 	for _, set := range e.Timers {
 		delete(j.timers, set.Name)
-		if set.Due == nil {
+		if set.Due == nil || set.Question.GetUnanswered() {
 			continue
 		}
 		if j.timers == nil {

@@ -74,9 +74,9 @@ func syntaxError(err error) *Error {
 }
 
 func parsePlan(root *yaml.Node) *Plan {
-	f := fieldsOf(root, "the scenario", "seed", "duration", "fleet", "groups", "load", "readers", "faults", "expect", "labels")
+	f := fieldsOf(root, "the scenario", "seed", "duration", "fleet", "groups", "load", "readers", "faults", "expect", "labels", "questions")
 	p := &Plan{Seed: seed(f.required("seed")), Duration: positiveTime(f.required("duration"))}
-	p.Labels = optional(f, "labels", false, boolean)
+	p.Labels, p.Questions = optional(f, "labels", false, boolean), optional(f, "questions", false, boolean)
 	p.parseFleet(f.required("fleet"))
 	groups := p.parseGroups(f.at["groups"])
 	p.assignRooms(groups)

@@ -62,6 +62,8 @@ type Fleet struct {
 	CanAsk bool
 	// Labels says that steps change their subjects' labels and due times.
 	Labels bool
+	// Questions says that half of the messages are questions.
+	Questions bool
 	// Servers and Tractors are totals. Subjects includes the tractors' own.
 	Servers, Tractors, Subjects int
 }

@@ -47,6 +47,9 @@ func Draw(seed uint64, allowed []Extra) *Day {
 	if a.drawExtras(allowed); a.day.has(Labels) && !a.day.has(Upgrade) {
 		a.line("labels: true")
 	}
+	if a.day.asks() {
+		a.line("questions: true")
+	}
 	a.yard = newYard(a)
 	a.fleet()
 	a.yard.writeGroups()

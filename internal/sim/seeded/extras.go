@@ -23,6 +23,8 @@ const (
 	Retiring Extra = "retiring"
 	// Labels is steps that change their subjects' labels and due times. A day with Upgrade has none.
 	Labels Extra = "labels"
+	// Questions makes questions of half of Mail's messages. A day with Upgrade has none.
+	Questions Extra = "questions"
 	// OldKeys is commitments that choose keys of every age again.
 	OldKeys Extra = "old-keys"
 	// WrongClock sets one server's clock far out, for seconds on end.
@@ -56,15 +58,17 @@ const (
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, Terms, OldKeys, Long, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, NoOverride, Restore, Rooms, Labels}
+var Extras = []Extra{Mail, Terms, OldKeys, Long, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, NoOverride, Restore, Rooms, Questions, Labels}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, Terms: 2, OldKeys: 2, Long: 3, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, NoOverride: 2, Restore: 4, Rooms: 2, Labels: 1}
+var rarity = map[Extra]int{Mail: 1, Terms: 2, OldKeys: 2, Long: 3, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, NoOverride: 2, Restore: 4, Rooms: 2, Questions: 1, Labels: 1}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24
 
 func (d *Day) has(extra Extra) bool { return slices.Contains(d.Extras, extra) }
+
+func (d *Day) asks() bool { return d.has(Questions) && !d.has(Upgrade) }
 
 // diceOf also reports whether the seed's day has the extra, if it is allowed.
 func (d *Day) diceOf(extra Extra) (own dice, drawn bool) {

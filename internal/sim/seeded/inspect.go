@@ -64,6 +64,8 @@ func (e *ending) look(ctx context.Context, cluster *reach.Cluster, number int) (
 		case found.InboxCount > 0 || found.OwesCount > 0 && cluster.Plan.CanAsk || slices.ContainsFunc(found.Owes, isOpen):
 			return fmt.Errorf("%s, held by %q and pinned to %q, still has %v in its inbox and owes %v",
 				found.Subject, found.Holder.GetName(), found.PinnedTo, found.Inbox, found.Owes)
+		case found.QuestionsCount > 0:
+			return fmt.Errorf("%s still waits on the questions %v, and has yet to answer %v", found.Subject, found.Asked, found.Unanswered)
 		case len(found.Timers)+len(found.Parked) > 0 || found.ParkedCount+found.UndeliveredCount > 0:
 			return fmt.Errorf("%s still has the timers %v, the parked work %v and the outbox %v", found.Subject, found.Timers, found.Parked, found.Undelivered)
 		default:

@@ -1,4 +1,5 @@
 import type { Decided, Input } from './protocol.js';
+import type { Question } from './question.js';
 
 /** Gathers what a handler decides. It is valid until the handler returns, and is dropped whole if that throws. */
 export class Decision {
@@ -13,6 +14,8 @@ export class Decision {
   /** The timer that sent the command, if one did, and whether it fired well after it was due. */
   readonly timer?: string;
   readonly late: boolean;
+  /** Whether the command came by `ask`. */
+  readonly asked: boolean;
   /** Whether a tractor is deciding. */
   readonly onBoard: boolean;
   /** Whether `now` may be behind by any amount: the tractor has rebooted, and has had no link since. */
@@ -21,7 +24,10 @@ export class Decision {
   readonly decided: Decided = { events: [], opens: [], cancels: [], messages: [], timers: [] };
   /** @internal */
   readonly ids: string[];
+  /** @internal */
+  questions = 0;
   readonly #kind: string;
+  readonly #question: Input['question'];
 
   /** @internal */
   constructor(kind: string, input: Input) {
@@ -32,6 +38,8 @@ export class Decision {
     this.from = input.from;
     this.timer = input.timer;
     this.late = input.late ?? false;
+    this.#question = input.question;
+    this.asked = input.question?.part === 'question';
     this.onBoard = input.onBoard ?? false;
     this.timeInDoubt = input.timeInDoubt ?? false;
     this.ids = input.ids;
@@ -55,6 +63,22 @@ export class Decision {
   /** Removes the timer of that name, if there is one. */
   cancelTimer(name: string): void {
     this.decided.timers.push({ name: text(name, "a timer's name") });
+  }
+
+  /**
+   * Keeps the question open, and the handler's own reply is not sent. The subject cannot retire until it has called the command's
+   * `answer` or `refuse` for it, in any handler. It throws unless the command was `asked`.
+   */
+  answerLater(): Question {
+    const q = this.#question;
+    if (q?.part !== 'question') throw new TypeError('only a command that another subject has sent with ask can be answered later');
+    this.decided.answersLater = true;
+    return { id: q.id, from: q.subject, command: q.command, by: q.by ?? 0 };
+  }
+
+  /** Stops waiting for the answer to a question, if that is still open. Its handler then never runs, and an answer counts as late. */
+  withdraw(question: string): void {
+    this.decided.timers.push({ name: text(question, "a question's id") });
   }
 
   /** Gives the subject a label by which listings find it, in place of any of that name. An empty value removes it. It may have 16. */

@@ -53,6 +53,8 @@ function decide(kind: Kind<object>, state: string, { id, input, commitment }: De
   const d = new Decision(kind.name, input);
   if (commitment) {
     find(kind.actions, 'action', commitment.action).decide(d, readState(state), commitment);
+  } else if (input.question && !d.asked) {
+    kind.answers.decide(d, readState(state), input, input.question);
   } else {
     const command = kind.commands.get(input.command ?? '');
     if (!command)
@@ -62,6 +64,7 @@ function decide(kind: Kind<object>, state: string, { id, input, commitment }: De
       );
     command.decide(d, readState(state), input.data);
   }
-  if (d.decided.opens.length > input.ids.length) return { id, wantsIds: d.decided.opens.length };
+  const wantsIds = d.decided.opens.length + d.questions;
+  if (wantsIds > input.ids.length) return { id, wantsIds };
   return { id, state: apply(kind, state, d.decided.events).state, ...d.decided };
 }

@@ -10,4 +10,5 @@ export type { History } from './form.js';
 export type { Frozen } from './json.js';
 export { Kind, type KindOptions } from './kind.js';
 export { type PostOptions, post } from './post.js';
+export type { Answer, LateAnswer, Question, Refused, Returned } from './question.js';
 export type { ClientOptions } from './servers.js';

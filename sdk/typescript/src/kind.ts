@@ -5,6 +5,7 @@ import { type Decision, text } from './decision.js';
 import { Event } from './event.js';
 import { Form, type History } from './form.js';
 import { copy, type Frozen } from './json.js';
+import { type Answer, AnswerHandlers, type LateAnswer, type Question, type Returned } from './question.js';
 import { writeState } from './state.js';
 
 export interface KindOptions<S> extends Omit<History<S>, 'aliases'> {
@@ -21,6 +22,8 @@ export class Kind<S extends object> {
   readonly #internal: string[] = [];
   /** @internal */
   readonly actions = new Map<string, Action<unknown>>();
+  /** @internal */
+  readonly answers = new AnswerHandlers();
   /** @internal */
   readonly form: Form<S>;
   readonly #initial: string;
@@ -49,17 +52,33 @@ export class Kind<S extends object> {
 
   /**
    * Defines a command. `schema` is from any Standard Schema library, such as Zod, and what it rejects is refused as `invalid`.
-   * The handler does no I/O, and may run more than once. It returns the reply, or throws a Refusal.
+   * The handler does no I/O, and may run more than once. It returns the reply or what `d.answerLater()` gave, or throws a Refusal.
    */
   command<C, Checked, R = void>(
     name: string,
     schema: StandardSchemaV1<C, Checked>,
-    handle: (d: Decision, state: Frozen<S>, command: Checked) => R,
+    handle: (d: Decision, state: Frozen<S>, command: Checked) => R | Question,
     options: CommandOptions = {},
   ): Command<C, R> {
     if (!schema?.['~standard'] || typeof handle !== 'function') throw new TypeError(`command "${name}" needs a schema and a handler`);
     if (options.internal) this.#internal.push(name, ...(options.aliases ?? []));
-    return this.#register(this.commands, new Command(this.name, name, schema, handle), options.aliases);
+    return this.#register(this.commands, new Command<C, R>(this.name, name, schema, handle, options.aliases), options.aliases);
+  }
+
+  /** Lets the kind's subjects `ask` a command. The handler runs in the step that ends each such question. */
+  onAnswer<C, R>(command: Command<C, R>, handle: (d: Decision, state: Frozen<S>, answer: Answer<C, R>) => void): void {
+    this.answers.add('answer', command.kind, command.names, handle);
+  }
+
+  /** The same, for the answers that come after their questions have ended. Without it a late reply goes back to its sender. */
+  onLateAnswer<C, R>(command: Command<C, R>, handle: (d: Decision, state: Frozen<S>, late: LateAnswer<R>) => void): void {
+    this.answers.add('late', command.kind, command.names, handle);
+  }
+
+  /** Defines what the kind does when the reply to one of its own commands comes back, so that it can free what that granted. */
+  onReturned<C, R>(command: Command<C, R>, handle: (d: Decision, state: Frozen<S>, returned: Returned<R>) => void): void {
+    if (command.kind !== this.name) throw new TypeError(`"${command.name}" belongs to kind "${command.kind}", so its replies return there`);
+    this.answers.add('returned', command.kind, command.names, handle);
   }
 
   /** Defines an action, whose payload is an A. */
@@ -82,6 +101,7 @@ export class Kind<S extends object> {
       initial: this.#initial,
       commands: [...this.commands.keys()],
       internal: this.#internal,
+      answers: this.answers.describe(),
       dropsLateMessages: this.#dropsLateMessages,
       events: [...new Set(this.events.values())].map((event) => event.describe()),
       actions: [...new Set(this.actions.values())].map((action) => action.describe()),

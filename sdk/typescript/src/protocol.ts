@@ -20,6 +20,32 @@ export interface Input {
   from?: string;
   timer?: string;
   late?: boolean;
+  question?: QuestionPart;
+}
+
+/** Only the question itself comes with a command. `refusal` is why a reply has returned, if it has. */
+export interface QuestionPart {
+  part: 'question' | 'answer' | 'timeout' | 'late' | 'returned';
+  id: string;
+  subject: string;
+  command: string;
+  by?: number;
+  reply?: string;
+  refusal?: { code: string; reason: string };
+}
+
+export interface AnswerHandlerName {
+  part: 'answer' | 'late' | 'returned';
+  kind: string;
+  command: string;
+}
+
+export interface Message {
+  to: string;
+  command: string;
+  data: string;
+  asks?: { id: string; withinMs: number };
+  answers?: { id: string; refusal?: { code: string; reason: string } };
 }
 
 export interface Opening {
@@ -56,10 +82,11 @@ export interface Decided {
   events: StoredEvent[];
   opens: Opening[];
   cancels: string[];
-  messages: { to: string; command: string; data: string }[];
+  messages: Message[];
   timers: Timer[];
   reply?: string;
   retire?: boolean;
+  answersLater?: boolean;
   labels?: Record<string, string>;
   due?: { by?: number; reason?: string };
 }
