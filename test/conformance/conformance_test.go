@@ -26,7 +26,7 @@ func TestAKindConforms(t *testing.T) {
 			startRig(t, command).each(map[string]func(rig){
 				"events": events, "refusals": refusals, "bad input": badInput, "messages": messages, "parking": parking, "timers": timers,
 				"endings": endings, "keys": keys, "terms": terms, "restart": restart, "retiring": retiring, "long actions": longActions,
-				"labels": labels, "not started": notStarted, "traces": traces, "stops": stops,
+				"questions": questions, "labels": labels, "not started": notStarted, "traces": traces, "stops": stops,
 			})
 		})
 	}

@@ -8,12 +8,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel"
 )
 
-// script is the data of the probe's one command, "run". Spans are milliseconds from the step's time.
+// script is the data of the probe's main command, "run". Spans are milliseconds from the step's time.
 type script struct {
 	Notes        []string          `json:"notes,omitempty"`
 	Refuse       string            `json:"refuse,omitempty"`
@@ -27,6 +28,11 @@ type script struct {
 	Labels       map[string]string `json:"labels,omitempty"`
 	// Due clears the due time if it is 0.
 	Due *int `json:"due,omitempty"`
+	// Ask has the subject and the span of each question. Later keeps the one that is run open, and Answer replies to all that are, or refuses them.
+	Ask      []later `json:"ask,omitempty"`
+	Withdraw bool    `json:"withdraw,omitempty"`
+	Later    bool    `json:"later,omitempty"`
+	Answer   string  `json:"answer,omitempty"`
 	// Harm has a child exit, hang or write rubbish.
 	Harm string `json:"harm,omitempty"`
 }
@@ -52,12 +58,14 @@ type order struct {
 }
 
 type notebook struct {
-	Notes []string `json:"notes"`
+	Notes   []string          `json:"notes"`
+	Waiting []tessel.Question `json:"waiting"`
 }
 
 type reply struct {
 	Notes   int      `json:"notes"`
 	IDs     []string `json:"ids"`
+	Asked   []string `json:"asked"`
 	Name    string   `json:"name"`
 	OnBoard bool     `json:"onBoard"`
 }
@@ -69,10 +77,54 @@ var (
 	sense = tessel.Action(probe, "sense", settled).Harmless()
 	drive = tessel.Action(probe, "drive", settled).ReportsWithin(time.Hour)
 	throw = tessel.Action(probe, "throw", settled)
+	kept  = tessel.Event(probe, "kept", func(n *notebook, waiting []tessel.Question) { n.Waiting = waiting })
 	run   *tessel.CommandType[script, reply]
 )
 
-func init() { run = tessel.CommandWithReply(probe, "run", runScript) }
+func init() {
+	run = tessel.CommandWithReply(probe, "run", runScript)
+	tessel.OnAnswer(probe, run, func(d *tessel.Decision, _ notebook, a tessel.Answer[script, reply]) {
+		noted.Record(d, fmt.Sprintf("heard %s: %s %d %s", a.ID, a.Asked, len(a.Question.Notes), map[bool]string{true: "timeout"}[a.TimedOut]+a.Reply.Name+a.Refusal.GetCode()))
+	})
+	tessel.OnReturned(probe, run, func(d *tessel.Decision, _ notebook, r tessel.Returned[reply]) {
+		noted.Record(d, fmt.Sprintf("returned %s: %s %s %s", r.ID, r.Asker, r.Reply.Name, r.Why.Code))
+	})
+	tessel.OnAnswer(probe, ping, func(*tessel.Decision, notebook, tessel.Answer[tessel.None, string]) {})
+	tessel.OnLateAnswer(probe, ping, func(d *tessel.Decision, _ notebook, late tessel.LateAnswer[string]) {
+		noted.Record(d, fmt.Sprintf("late %s: %s %s", late.ID, late.Asked, late.Reply))
+	})
+}
+
+var ping = tessel.CommandWithReply(probe, "ping", func(*tessel.Decision, notebook, tessel.None) (string, error) { return "pong", nil })
+
+// ask returns the questions' ids. One with no span is a ping.
+func (s script) ask(d *tessel.Decision, n notebook) (ids []string) {
+	for _, q := range s.Ask {
+		if q.In == 0 {
+			ids = append(ids, ping.Ask(d, q.Name, tessel.None{}, time.Hour))
+		} else {
+			ids = append(ids, run.Ask(d, q.Name, q.Script, time.Duration(q.In)*time.Millisecond))
+		}
+		if s.Withdraw {
+			d.Withdraw(ids[len(ids)-1])
+		}
+	}
+	if s.Later {
+		kept.Record(d, append(slices.Clone(n.Waiting), d.AnswerLater()))
+	}
+	if s.Answer == "" {
+		return ids
+	}
+	for _, q := range n.Waiting {
+		if s.Answer == "none" {
+			run.Refuse(d, q, s.Answer, "as asked")
+		} else {
+			run.Answer(d, q, reply{Name: s.Answer})
+		}
+	}
+	kept.Record(d, nil)
+	return ids
+}
 
 func settled(d *tessel.Decision, _ notebook, o tessel.Outcome[string]) {
 	noted.Record(d, fmt.Sprintf("settled %s: %v %v %v %s", o.ID, o.Fulfilled, o.Expired, o.Basis, o.Answer))
@@ -101,6 +153,7 @@ func runScript(d *tessel.Decision, n notebook, s script) (reply, error) {
 	for _, o := range s.Owe {
 		r.IDs = append(r.IDs, o.owe(d, r.IDs))
 	}
+	r.Asked = s.ask(d, n)
 	for name, value := range s.Labels {
 		d.Label(name, value)
 	}

@@ -206,6 +206,7 @@ var badRecords = map[checker.Promise]map[string]func(r *run){
 			r.save(box, sec, ms)
 		},
 	},
+	checker.Questions: badQuestions,
 	checker.Timers: {
 		"never fired": func(r *run) { r.setTimer("a", 5*sec) },
 		"not set":     func(r *run) { r.setTimer("a", 5*sec); r.fire("a", 5*sec); r.fire("a", 6*sec) },

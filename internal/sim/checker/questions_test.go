@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/sim/checker"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 )
 
@@ -58,36 +57,42 @@ func (x *exchange) late(event []byte, sendsBack bool) {
 	}
 }
 
-func TestQuestionsAreJudged(t *testing.T) {
-	for _, c := range []struct {
-		breach string
-		play   func(*exchange)
-	}{
-		{"", func(x *exchange) { x.answer(reply); x.hear(reply) }},
-		{"", func(x *exchange) { x.timeOut(); x.answer(reply); x.late(reply, false) }},
-		{"", func(x *exchange) { x.timeOut(); x.answer(reply); x.late(nil, true) }},
-		{"a question ended twice", func(x *exchange) { x.timeOut(); x.answer(reply); x.hear(reply) }},
-		{"a question never ended", func(x *exchange) { x.answer(reply) }},
-		{"a question was never answered", func(x *exchange) { x.timeOut(); x.answer() }},
-		{"a question was answered twice", func(x *exchange) { x.answer(reply, reply); x.hear(reply) }},
-		{"a reply is not that to its question", func(x *exchange) { x.answer(question); x.hear(question) }},
-		{"a handler heard what was not answered", func(x *exchange) { x.answer(reply); x.hear(question) }},
-		{"a reply reached no handler", func(x *exchange) { x.timeOut(); x.answer(reply); x.late(nil, false) }},
-		{"an answer reached two handlers", func(x *exchange) { x.timeOut(); x.answer(reply); x.late(reply, true) }},
-		{"the answer to an open question was taken for late", func(x *exchange) { x.answer(reply); x.late(reply, false); x.timeOut() }},
-	} {
-		x := &exchange{run: newRun(t)}
-		by := timestamppb.New(time.Unix(0, int64(at(sec))))
+// asking begins a record with the question.
+func asking(play func(*exchange)) func(*run) {
+	return func(r *run) {
+		x, by := &exchange{run: r}, timestamppb.New(time.Unix(0, int64(at(sec))))
 		x.asked = x.append(box, &v1.Entry{
 			Messages: []*v1.Message{{To: x.journals[crate].id, Data: question, Question: &v1.Question{Id: "q", By: by}}},
 			Timers:   []*v1.Timer{{Name: "q", Due: by, Data: question, Question: &v1.QuestionTimer{Id: "q"}}},
 		})
-		c.play(x)
-		summaries := map[checker.Promise]string{}
-		for _, broken := range x.check().Broken() {
-			summaries[broken.Promise] = broken.Shortest.Summary
-		}
-		require.Equal(t, c.breach, summaries[checker.Questions])
-		require.True(t, c.breach != "" || len(summaries) == 0, summaries)
+		play(x)
+	}
+}
+
+var badQuestions = map[string]func(*run){
+	"a question ended twice": asking(func(x *exchange) { x.timeOut(); x.answer(reply); x.hear(reply) }),
+	"a question never ended": asking(func(x *exchange) {
+		x.append(box, &v1.Entry{Timers: []*v1.Timer{{Name: "q"}}})
+		x.answer(reply)
+		x.late(reply, false)
+	}),
+	"a question was never answered":                     asking(func(x *exchange) { x.timeOut(); x.answer() }),
+	"a question was answered twice":                     asking(func(x *exchange) { x.answer(reply, reply); x.hear(reply); x.late(nil, false) }),
+	"a reply is not that to its question":               asking(func(x *exchange) { x.answer(question); x.hear(question) }),
+	"a handler heard what was not answered":             asking(func(x *exchange) { x.answer(reply); x.hear(question) }),
+	"a reply reached no handler":                        asking(func(x *exchange) { x.timeOut(); x.answer(reply); x.late(nil, false) }),
+	"an answer reached two handlers":                    asking(func(x *exchange) { x.timeOut(); x.answer(reply); x.late(reply, true) }),
+	"the answer to an open question was taken for late": asking(func(x *exchange) { x.answer(reply); x.late(reply, false); x.timeOut() }),
+}
+
+func TestAReplyMayComeInTimeOrLateOrReturn(t *testing.T) {
+	for _, play := range []func(*exchange){
+		func(x *exchange) { x.answer(reply); x.hear(reply) },
+		func(x *exchange) { x.timeOut(); x.answer(reply); x.late(reply, false) },
+		func(x *exchange) { x.timeOut(); x.answer(reply); x.late(nil, true) },
+	} {
+		r := newRun(t)
+		asking(play)(r)
+		require.Empty(t, r.check().Broken())
 	}
 }

@@ -1,6 +1,18 @@
 // The kind of the conformance tests, as test/conformance/probe_test.go has it in Go.
 import { writeSync } from 'node:fs';
-import { accepted, type Call, type Command, type Decision, Failed, Kind, type Outcome, post, Refusal, TryLater } from '@tessel-freight/sdk';
+import {
+  accepted,
+  type Call,
+  type Command,
+  type Decision,
+  Failed,
+  Kind,
+  type Outcome,
+  post,
+  type Question,
+  Refusal,
+  TryLater,
+} from '@tessel-freight/sdk';
 import { z } from 'zod';
 
 const [flag, span] = [z.boolean().optional(), z.number().optional()];
@@ -30,14 +42,22 @@ const Script = z
     cancelTimers: z.string().array(),
     cancel: z.string().array(),
     owe: Order.array(),
+    ask: Later.array(),
+    withdraw: z.boolean(),
+    later: z.boolean(),
+    answer: z.string(),
     harm: z.enum(['exit', 'hang', 'rubbish']),
   })
   .partial();
 
-export const probe = new Kind('probe', { notes: [] as string[] }, { dropsLateMessages: true });
+export const probe = new Kind('probe', { notes: [] as string[], waiting: [] as Question[] }, { dropsLateMessages: true });
 
 const noted = probe.event('noted', (state, note: string) => {
   state.notes.push(note);
+});
+
+const kept = probe.event('kept', (state, waiting: Question[]) => {
+  state.waiting = waiting;
 });
 
 const ask = (query: string) => async (call: Call<string>) => {
@@ -76,7 +96,9 @@ const harms = {
   rubbish: () => writeSync(4, 'rubbish\n'),
 };
 
-const run: Command<z.input<typeof Script>, object> = probe.command('run', Script, (d, state, script) => {
+const ping = probe.command('ping', z.object({}), () => 'pong');
+
+const run: Command<z.input<typeof Script>, { name: string }> = probe.command('run', Script, (d, state, script) => {
   const fromNow = (ms: number) => new Date(d.now.getTime() + ms);
   const time = (ms?: number) => (ms ? fromNow(ms) : undefined);
   for (const note of script.notes ?? []) noted.record(d, note + (d.from ?? d.timer ?? ''));
@@ -95,6 +117,20 @@ const run: Command<z.input<typeof Script>, object> = probe.command('run', Script
     if (o.cancel) d.cancel(id);
     ids.push(id);
   }
+  const asked: string[] = [];
+  for (const q of script.ask ?? []) {
+    const id = q.in ? run.ask(d, q.name, q.script, q.in) : ping.ask(d, q.name, {}, 3_600_000);
+    if (script.withdraw) d.withdraw(id);
+    asked.push(id);
+  }
+  if (script.later) kept.record(d, [...state.waiting, d.answerLater()]);
+  if (script.answer) {
+    for (const q of state.waiting) {
+      if (script.answer === 'none') run.refuse(d, q, script.answer, 'as asked');
+      else run.answer(d, q, { name: script.answer });
+    }
+    kept.record(d, []);
+  }
   for (const [name, value] of Object.entries(script.labels ?? {})) d.label(name, value);
   if (script.due) d.due(fromNow(script.due), 'as asked');
   if (script.due === 0) d.clearDue();
@@ -102,5 +138,13 @@ const run: Command<z.input<typeof Script>, object> = probe.command('run', Script
   if (script.harm) harms[script.harm]();
   if (script.fail) throw new Error('as asked');
   if (script.refuse) throw new Refusal(script.refuse, 'as asked');
-  return { notes: state.notes.length, ids, name: d.name, onBoard: d.onBoard };
+  return { notes: state.notes.length, ids, asked, name: d.name, onBoard: d.onBoard };
 });
+
+probe.onAnswer(run, (d, _, a) => {
+  const how = a.ending === 'replied' ? a.reply.name : a.ending === 'refused' ? a.refusal.code : 'timeout';
+  noted.record(d, `heard ${a.id}: ${a.asked} ${a.question.notes?.length ?? 0} ${how}`);
+});
+probe.onReturned(run, (d, _, r) => noted.record(d, `returned ${r.id}: ${r.asker} ${r.reply.name} ${r.why.code}`));
+probe.onAnswer(ping, () => {});
+probe.onLateAnswer(ping, (d, _, late) => noted.record(d, `late ${late.id}: ${late.asked} ${late.ending === 'replied' && late.reply}`));
