@@ -1,6 +1,7 @@
 // What one journal entry holds, a line for each part.
 import { acceptance, settlement, stateBadge, strayReport, unmet } from './commitments.js';
 import { badge, el, said, soft } from './dom.js';
+import { causeSort, mailContent, mailSort, plainTimers } from './questions.js';
 import { discardedMessages } from './stalled.js';
 import { host, moment, named, payload, subjectLink, word } from './words.js';
 
@@ -28,9 +29,10 @@ function change(c) {
 
 const refusal = ({ code, reason }) => [badge('refused', 'bad'), said(code), ': ', said(reason)];
 
-const causeLine = ({ command, from, from_position: position, timer, set_at: setAt }) => from
-  ? line('message', 'from ', subjectLink(from), ` #${position}: `, said(command))
-  : line('timer', said(timer), Number(setAt) ? ' fired on board: ' : ' fired: ', said(command));
+const causeLine = ({ command, from, from_position: position, timer, set_at: setAt, question }) => from
+  ? line(question ? causeSort(question) : 'message', 'from ', subjectLink(from), ` #${position}: `, said(command))
+  : question ? line(causeSort(question), said(command), ' had no answer in time')
+    : line('timer', said(timer), Number(setAt) ? ' fired on board: ' : ' fired: ', said(command));
 
 /** @param {Record<string, any>} parked */
 const parkedLines = ({ cause = {}, failure }) => [
@@ -51,8 +53,9 @@ export function entryLines({ begin, epoch, cause, parked, request, events = [], 
     commitments.map(c => line('commitment', el('code.soft', said(c.id)), ' ', change(c),
       c.handler_failure && el('div', badge('handler failed', 'bad'), said(c.handler_failure)))),
     overtaken.map(r => line('ruling', el('code.soft', said(r.commitment)), ' ', badge('overtaken', 'warn'), word(r.settlement?.state), ', ', settlement(r.settlement ?? {}))),
-    messages.map(message => line('message', 'to ', subjectLink(message.to), ': ', named(message.command, message))),
-    timers.map(timer => line('timer', said(timer.name), timer.due ? [' set for ', moment(timer.due), timerCondition(timer)] : ' cancelled')),
+    messages.map(message => line(mailSort(message), 'to ', subjectLink(message.to), ': ', mailContent(message))),
+    timers.some(timer => timer.question?.unanswered) && line('question', 'it will answer later'),
+    plainTimers(timers, messages, cause).map(timer => line('timer', said(timer.name), timer.due ? [' set for ', moment(timer.due), timerCondition(timer)] : ' cancelled')),
     labels.map(({ name, value }) => line('label', value ? said(`${name}=${value}`) : [said(name), ' removed'])),
     due && line('due', due.by ? ['by ', moment(due.by), due.reason && [': ', said(due.reason)]] : 'cleared'),
     discarded && line('discarded', discardedMessages(discarded), ', by ', said(discarded.by), ': ', said(discarded.reason)),

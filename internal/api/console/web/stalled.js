@@ -3,6 +3,7 @@ import { list, post } from './api.js';
 import { askForDecision } from './dialog.js';
 import { announce, badge, button, el, empty, heading, row, said, soft, table } from './dom.js';
 import { Card, changed, paged } from './panel.js';
+import { mailContent, mailSort } from './questions.js';
 import { counted, duration, link, moment, named, number, relative, subjectLink } from './words.js';
 
 /**
@@ -11,7 +12,7 @@ import { counted, duration, link, moment, named, number, relative, subjectLink }
  */
 function content({ item = {}, command, set_aside: setAside }) {
   if (setAside) return 'the whole subject';
-  if (item.message) return ['message from ', subjectLink(item.message.from), ': ', named(item.message.command, item.message)];
+  if (item.message) return [mailSort(item.message), ' from ', subjectLink(item.message.from), ': ', mailContent(item.message)];
   if (item.request) return ['request ', said(item.request.id?.name), ': ', named(item.request.command, item.request)];
   if (item.timer) return ['timer ', said(item.timer.name), command && [': ', said(command)]];
   return ['the handler of commitment ', el('code', said(item.handler_retry?.commitment))];

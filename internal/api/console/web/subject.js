@@ -7,6 +7,7 @@ import { tractorLink } from './fleet.js';
 import { Journal } from './journal.js';
 import { dueBy, labelLinks } from './labels.js';
 import { Card, paged, poll } from './panel.js';
+import { mailContent, mailSort, questionTable } from './questions.js';
 import { discardButton, discardedTable, parkedTable, refusedTable, reporting, undeliveredTable } from './stalled.js';
 import { backlog, host, link, moment, named, number, payload, relative, word } from './words.js';
 
@@ -45,10 +46,10 @@ const cutShort = (some = [], count = 0) => some.length < count && el('p.more', `
 const inboxRow = d => item => {
   const { sequence, answered_at: answeredAt, ...rest } = item;
   const [[kind, value]] = Object.entries(rest);
-  const detail = value.command ? named(value.command, value) : said(value.commitment ?? value.name ?? value.reason ?? value.hand_over?.reason ?? value);
+  const detail = item.message ? mailContent(value) : value.command ? named(value.command, value) : said(value.commitment ?? value.name ?? value.reason ?? value.hand_over?.reason ?? value);
   // What keeps killing the process of a subject that is set aside is in its inbox.
   const mayDiscard = d.parked?.some(p => p.set_aside) && ['request', 'message', 'timer'].includes(kind);
-  return row(`item ${sequence}`, word(kind), detail,
+  return row(`item ${sequence}`, item.message ? mailSort(value) : word(kind), detail,
     item.discard ? badge('discarded') : mayDiscard ? discardButton({ subject: d.subject, id: sequence, item })
       : answeredAt ? `has run, at position ${answeredAt}` : value.expires && ['expires ', relative(value.expires)]);
 };
@@ -89,11 +90,12 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
   const undelivered = new Card('Undelivered messages', 'Saved, and not yet taken by their receivers.');
   const refused = new Card('Refused messages', 'The latest that it sent, and that their receivers refused. Its code was not told.');
   const discarded = new Card('Discarded', 'What operators gave up.');
+  const questions = new Card('Open questions', 'It cannot retire until these are answered, or its own time out.');
   const waiting = new Card('What waits for it', 'Its inbox and its timers.');
   const rejected = new Card('Rejected work', 'Recorded on its tractor, and never to be in the journal.');
   const journal = new Journal(id, signal, at);
   const hung = new Card('Its handler hangs', '');
-  const extras = [hung, contradicted, parked, undelivered, refused, discarded, waiting, rejected];
+  const extras = [hung, contradicted, parked, undelivered, refused, discarded, questions, waiting, rejected];
   for (const card of extras) card.setHidden(true);
   let rejectedCount, wasRetired;
   const findContradicted = token => list('v1/commitments', 'commitments', { subject: id, contradicted: true }, 50, token).then(page => {
@@ -116,6 +118,8 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
     refused.show(refusedTable(d.refused_messages ?? []));
     discarded.setHidden(!d.discarded_messages && !d.discarded_parked);
     discarded.show(discardedTable(d));
+    questions.setHidden(!d.questions_count);
+    questions.show(questionTable(d), cutShort([...(d.asked ?? []), ...(d.unanswered ?? [])], d.questions_count));
     waiting.setHidden(!d.inbox && !d.timers);
     waiting.show(table(['Item', 'Content', ''], [d.inbox?.map(inboxRow(d)), d.timers?.map(timerRow)]), cutShort(d.inbox, d.inbox_count));
     // The search reads each of the subject's rows, so it is repeated only once the journal can show no more.
@@ -132,7 +136,7 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
   }, error => {
     rejectedCount = NaN; // It is loaded again when the server is back.
     wasRetired ||= undefined;
-    for (const part of [who, owes, parked, undelivered, refused, discarded, waiting, rejected, journal]) part.fail(error);
+    for (const part of [who, owes, parked, undelivered, refused, discarded, questions, waiting, rejected, journal]) part.fail(error);
   });
 
   poll(signal, stateReader(id, Boolean(onBoard)), s => state.show(s.lacking ? empty(said(s.lacking)) : stateFacts(s)), error => state.fail(error));
