@@ -131,7 +131,7 @@ func TestAnOpenQuestionShowsOnBothSidesInTheCommandsAndTheConsole(t *testing.T) 
 	require.Regexp(t, `unanswered +\S+ +from `+asker+`: consult, until`, s.command(t, "subject", "describe", receiver))
 	require.Regexp(t, `(?s)question \S+ to `+receiver+`, until .*answer to question \S+ from `+receiver, s.command(t, "subject", "journal", asker))
 	require.Regexp(t, `(?s)answer to question \S+ to `+asker+`: consult "v4".*refusal of question .*v3.*will answer later`, s.command(t, "subject", "journal", receiver))
-	require.Contains(t, s.says(t, 1, "subject", "retire", asker, "--reason", "it is done"), "open questions: 1")
+	require.Contains(t, s.says(t, 3, "subject", "retire", asker, "--reason", "it is done"), "open questions: 1")
 
 	b.open(s.Servers[0].API, "subject?id="+asker)
 	b.awaitText(card("Open questions"), "waits for", receiver, "consult")
