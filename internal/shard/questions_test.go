@@ -42,7 +42,9 @@ func TestAStepAnswersOnlyWhatItTakesOrHasKeptOpenAndOnlyOnce(t *testing.T) {
 	r.ok(r.begin(desk, runA))
 	r.ok(r.step(job, r.asking(desk, "q", "later")))
 	r.carry()
-	keep := func(id, asker string) []*tesselv1.Timer { return []*tesselv1.Timer{shard.Unanswered(id, asker, "do", r.inAnHour())} }
+	keep := func(id, asker string) []*tesselv1.Timer {
+		return []*tesselv1.Timer{shard.Unanswered(id, asker, "do", r.inAnHour())}
+	}
 	end := []*tesselv1.Timer{{Name: tesselv1.UnansweredTimer("later")}}
 
 	r.refused(refusal.WrongState, r.step(desk, &entry{Messages: []*tesselv1.Message{answer(job, "q")}}))

@@ -3,6 +3,8 @@
 package conformance
 
 import (
+	"slices"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -19,7 +21,7 @@ func questions(r rig) {
 		{peer.subject, hour, script{Notes: []string{"a", "b"}}}, {peer.subject, hour, script{Refuse: "busy"}}, {gone.subject, hour, script{}},
 		{peer.subject, hour, script{Later: true}}, {peer.subject, 1, script{Later: true}}, {peer.subject, hour, script{}},
 	}})
-	ids := append(got.IDs, got.Asked...)
+	ids := slices.Concat(got.IDs, got.Asked)
 	require.Regexp(r, fulfilled, r.outcome(ids[0]))
 	require.Equal(r, peer.subject+" 2 asked", heard(r, ids[1]))
 	require.Equal(r, peer.subject+" 0 busy", heard(r, ids[2]))

@@ -29,12 +29,10 @@ func (s *state) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 		}
 	} else if in.Question.Answers() && !s.kind.hasHandler(in.AnswerHandler()) {
 		return in.Unhandled(out)
-	} else if in.Question.Answers() && !utf8.Valid(in.Question.Reply) {
+	}
+	if !utf8.Valid(in.Data) || in.Question != nil && !utf8.Valid(in.Question.Reply) {
 		out.Unreadable = true
-		return refusal.New(refusal.Invalid, "the reply to command %q is not JSON", in.Question.Command)
-	} else if !utf8.Valid(in.Data) {
-		out.Unreadable = true
-		return refusal.New(refusal.Invalid, "command %q: its data is not JSON", in.Command)
+		return refusal.New(refusal.Invalid, "command %q: its data is not JSON", cmp.Or(r.Input.Question.command(), in.Command))
 	}
 	got, failed := s.decide(r, in.NewID)
 	if failed != nil {

@@ -62,6 +62,14 @@ func questionOf(q *kind.Question) *question {
 	return line
 }
 
+// command is "" if q is nil.
+func (q *question) command() string {
+	if q == nil {
+		return ""
+	}
+	return q.Command
+}
+
 func (k *childKind) hasHandler(wanted kind.AnswerHandler) bool {
 	for _, handler := range k.definition.Answers {
 		if handler == (answerHandler{questionParts[wanted.Part], wanted.Kind, wanted.Command}) {

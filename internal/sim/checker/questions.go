@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -142,7 +143,7 @@ func (s *subject) concludeQuestions() {
 
 // compareAnswer demands that a reply reached just one handler, as it was given.
 func (s *subject) compareAnswer(id string, asked, taken *question) {
-	want, handlers := taken.data, append(asked.heard, taken.heard...)
+	want, handlers := taken.data, slices.Concat(asked.heard, taken.heard)
 	if asked.inTime {
 		want = record.Heard(asked.data, taken.data, taken.refusal)
 	}
