@@ -17,6 +17,8 @@ const (
 	// The memory of this many requests, or steps, is fetched together.
 	admittedAtOnce     = 32
 	acknowledgedAtOnce = 16
+	// restParts is as in pace.Gatherer.
+	restParts = 8
 )
 
 // Concurrency.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host/actor"
@@ -38,6 +39,8 @@ type outgoing struct {
 	sending bool
 	// usual is about how many commands a proposal has had of late.
 	usual int
+	// unanswered counts the commands that have left. It needs no lock.
+	unanswered atomic.Int64
 }
 
 // Submit sends a command that is not a step, behind the steps that were decided before it.
@@ -89,6 +92,7 @@ func (t *runner) propose() {
 	}
 	for o.sending = true; o.sealed.Len() > 0; {
 		p := o.sealed.Pop()
+		t.workers.gatherer.Passed(len(p.commands), int(o.unanswered.Add(int64(len(p.commands)))))
 		t.mu.Unlock()
 		t.Cluster.Propose(t.Number, p.commands, p.acknowledge)
 		t.mu.Lock()
@@ -99,6 +103,7 @@ func (t *runner) propose() {
 // acknowledge takes a proposal's results, on the goroutine that brought them. It runs no handler.
 func (p *proposal) acknowledge(results []*pb.Result) {
 	t, s := p.runner, p.runner.takeScratch()
+	t.outgoing.unanswered.Add(-int64(len(p.waiters)))
 	if p.round != nil {
 		t.calls.EndRound(p.round)
 	}

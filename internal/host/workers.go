@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/host/actor"
 	"github.com/tessel-freight/tessel/internal/platform/fifo"
+	"github.com/tessel-freight/tessel/internal/platform/pace"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
@@ -29,6 +30,9 @@ type workers struct {
 	surplus int
 	// admitting says that a worker is putting subjects in line, and will start the watch if it needs one.
 	admitting bool
+	// resting says that the only worker is letting work gather, and will soon look again.
+	resting  bool
+	gatherer pace.Gatherer
 }
 
 // queueTurn puts a subject in line. Like the rest of this file, it runs under the runner's lock.
@@ -42,7 +46,7 @@ func (t *runner) queueTurn(a *resident) {
 func (t *runner) callWorker() {
 	if c := &t.workers; c.working == 0 {
 		t.addWorker()
-	} else if !c.admitting {
+	} else if !c.admitting && !c.resting {
 		t.startWatch()
 	}
 }
@@ -94,7 +98,7 @@ func (t *runner) sendHelp() {
 		t.addWorker()
 	}
 	// More may have come while the lock was let go.
-	if c.due.Len() > 0 || len(t.arrivals) > 0 || t.outgoing.open != nil {
+	if t.hasWork() {
 		t.startWatch()
 	}
 }
@@ -132,9 +136,11 @@ func (t *runner) work() {
 	t.mu.Lock()
 	c.all = append(c.all, m)
 	for {
-		m.atWork = true
-		t.runBatches(m)
-		m.atWork = false
+		for more := true; more; more = t.rest() {
+			m.atWork = true
+			t.runBatches(m)
+			m.atWork = false
+		}
 		t.stopWorking()
 		if c.parked || t.closed {
 			t.mu.Unlock()
@@ -147,12 +153,39 @@ func (t *runner) work() {
 	}
 }
 
+// rest lets work gather while the shard is busy, and reports whether any has.
+func (t *runner) rest() bool {
+	c := &t.workers
+	span := c.gatherer.Rest(time.Since(t.host.began), restParts)
+	if span == 0 || c.working > 1 || t.closed {
+		return false
+	}
+	c.stopWatch()
+	c.resting = true
+	t.mu.Unlock()
+	time.Sleep(span)
+	t.mu.Lock()
+	c.resting = false
+	return t.hasWork()
+}
+
+// hasWork reports whether anything waits for a worker.
+func (t *runner) hasWork() bool {
+	return t.workers.due.Len() > 0 || len(t.arrivals) > 0 || t.outgoing.open != nil
+}
+
 func (t *runner) stopWorking() {
 	c := &t.workers
 	c.working, c.surplus = c.working-1, max(c.surplus-1, 0)
 	if c.working > 0 {
 		t.host.cores.Helpers.Add(-1)
-	} else if c.watching {
+	} else {
+		c.stopWatch()
+	}
+}
+
+func (c *workers) stopWatch() {
+	if c.watching {
 		c.watching = false
 		c.watch.Stop()
 	}
