@@ -15,7 +15,7 @@ func (a *Subject) grow(step *decide.Step) {
 	due := a.tail.Due() || a.Kind.CopiesState && a.tail.CostlyToCopy()
 	if due && states.HasRoomForSnapshot(&a.tail) && !states.HoldsBackSnapshot(a.ID, a.Kind, a.view, a.tail.Entries) {
 		a.snapshot()
-	} else if a.tail.WorthMeasuring(a.view, doubled) {
+	} else if a.tail.WorthMeasuring(&a.Kind.Size, a.view, doubled) {
 		if a.scratch.Worker.Flush(false); !states.Measure(a.Kind, a.ID, a.view, &a.tail) {
 			a.discard()
 		}

@@ -21,6 +21,15 @@ const (
 	encodeByte   = 10 * time.Nanosecond
 )
 
+// Most kinds' states keep their size however long their journals get, and to measure one in a step holds up its whole shard.
+// So once steadyAfter measurements in a row have found that, it takes steadyBytes of entries, until any state of the kind is seen to grow.
+const (
+	steadyAfter = 64
+	steadyBytes = 64 << 10
+	// A state keeps its size if it grows by no more than steadySlack, and one part in steadyParts of its entries.
+	steadySlack, steadyParts = 64, 16
+)
+
 // sampleEvery is how many states of a kind may be built before one is measured at its next step, so that a burst of unusual ones is soon noticed.
 const sampleEvery = 16
 
@@ -29,6 +38,26 @@ type UsualSize struct {
 	bytes atomic.Int64
 	known atomic.Bool
 	built atomic.Uint64
+	// steady counts measurements, up to about steadyAfter.
+	steady atomic.Int32
+}
+
+// noteGrowth takes how much a state has grown by, with so many bytes of entries.
+func (u *UsualSize) noteGrowth(grown, entryBytes int) {
+	switch steady := u.steady.Load(); {
+	case grown > steadySlack+entryBytes/steadyParts:
+		u.steady.Store(0)
+	case entryBytes >= measureBytes && steady < steadyAfter:
+		u.steady.Add(1)
+	}
+}
+
+// measureAfter is how many bytes of entries make a state worth measuring.
+func (u *UsualSize) measureAfter() int {
+	if u.steady.Load() >= steadyAfter {
+		return steadyBytes
+	}
+	return measureBytes
 }
 
 // note rises at once and falls slowly, since too low a guess costs more than too high a one.
@@ -39,7 +68,7 @@ func (u *UsualSize) note(bytes int) {
 
 // Guess stands in for measuring a state that has just been built, from nothing or from a snapshot.
 func (t *Tail) Guess(usual *UsualSize, view *View) {
-	if !t.WorthMeasuring(view, true) {
+	if !t.WorthMeasuring(usual, view, true) {
 		return
 	}
 	view.ForgetApplying()
@@ -48,13 +77,14 @@ func (t *Tail) Guess(usual *UsualSize, view *View) {
 }
 
 // WorthMeasuring reports whether the state's size may be far from what is known. doubled says whether to go by its entries' size too.
-func (t *Tail) WorthMeasuring(view *View, doubled bool) bool {
-	return !t.Sized || doubled && t.grownBytes >= max(measureBytes, t.StateBytes/2) ||
+func (t *Tail) WorthMeasuring(usual *UsualSize, view *View, doubled bool) bool {
+	return !t.Sized || doubled && t.grownBytes >= max(usual.measureAfter(), t.StateBytes/2) ||
 		view.Applying() >= max(measureTime, time.Duration(t.StateBytes)*encodeByte)
 }
 
 // Measured takes the size of a state from the result of encoding it.
 func (t *Tail) Measured(usual *UsualSize, snapshot *tesselv1.Snapshot, err error) {
+	before := t.StateBytes
 	if err == nil {
 		t.StateBytes = len(snapshot.Data)
 	} else if size, tooLarge := errors.AsType[StateTooLargeError](err); tooLarge {
@@ -62,6 +92,8 @@ func (t *Tail) Measured(usual *UsualSize, snapshot *tesselv1.Snapshot, err error
 	}
 	if t.Guessed || !t.Sized {
 		usual.note(t.StateBytes)
+	} else {
+		usual.noteGrowth(t.StateBytes-before, t.grownBytes)
 	}
 	t.Sized, t.Guessed, t.Changed, t.grownBytes = true, false, false, 0
 }

@@ -262,7 +262,7 @@ func (s *Standby) follow(t *Shard, entry *tesselv1.Entry, size int, hash chain.H
 
 // keep gives a standby its view back, unless it must be measured and its encoder hangs.
 func (s *Standby) keep(t *Shard, view *decide.View, doubled bool) {
-	if !s.Tail.WorthMeasuring(view, doubled) || t.Measure(s.kind.Kind, s.subject, view, &s.Tail) {
+	if !s.Tail.WorthMeasuring(&s.kind.Size, view, doubled) || t.Measure(s.kind.Kind, s.subject, view, &s.Tail) {
 		s.View = view
 	}
 }
