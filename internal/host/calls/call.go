@@ -181,9 +181,24 @@ func (at *Call) Slot() (*executor.Call, time.Duration) { return &at.Permit, at.r
 // Withdraw implements executor.Job.
 func (at *Call) Withdraw() { at.Owner.Forgone(at, nil) }
 
+// Prefetch implements executor.Job.
+func (at *Call) Prefetch(depth int) {
+	switch depth {
+	case 0:
+		prefetch.Value(at)
+	case 1:
+		prefetch.Value(at.Commitment)
+		at.Permit.Prefetch()
+	case 2:
+		prefetch.Value(at.Commitment.Promise)
+		prefetch.Value(at.Commitment.Release)
+	default:
+		prefetch.Bytes(at.Commitment.Promise.Data)
+	}
+}
+
 // Perform implements executor.Job. It starts the action, if the lease holds and it is not withdrawn first.
 func (at *Call) Perform() {
-	prefetch.Value(at.Commitment)
 	ctx := at.Shard.Ctx
 	probe := at.takeProbe(ctx)
 	if holds, denied := at.awaitLease(ctx); !holds || !at.Permit.Begin() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // Call is a slot, and the call or check that is made in it.
@@ -37,6 +38,9 @@ type Call struct {
 	// urgent means that it is a halt's, which has not failed here. ahead means that it was released before its terms were met.
 	urgent, ahead bool
 }
+
+// Prefetch starts to fetch what it takes to begin or free a call.
+func (c *Call) Prefetch() { prefetch.Value(c.permit) }
 
 // Ended reports whether Do has given the slot back.
 func (c *Call) Ended() bool { return c.given }
@@ -163,6 +167,7 @@ func (d *destination) answered(c *Call, now time.Duration) {
 		d.catchUp.on = false
 	}
 	d.earn(c, now)
+	d.instants.count(took)
 	// The step that settles one commitment can then release the next, which saves an entry. That is nothing beside a slow call.
 	if permit := c.permit; permit.queued && permit.streak < longestStreak && took < briefCall && !d.breaker.open && d.hasRoom(d.offered) {
 		c.kept, permit.streak, d.offered = true, permit.streak+1, d.offered+1

@@ -134,6 +134,8 @@ type job struct {
 
 func (j *job) Slot() (*executor.Call, time.Duration) { return &j.call, saveTakes }
 
+func (*job) Prefetch(int) {}
+
 func (j *job) Withdraw() {
 	go j.turn(func() {
 		j.permits.Free(&j.call)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/platform/fifo"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // A release holds a slot while it is being saved. For a quick action that is most of the time, so its slots would
@@ -26,7 +27,12 @@ type Job interface {
 	Perform()
 	// Withdraw comes in place of Perform, and must not block.
 	Withdraw()
+	// Chain has JobDepths. It may read only what its subject leaves alone once it is started.
+	prefetch.Chain
 }
+
+// JobDepths is how many a Job has, as a prefetch.Chain.
+const JobDepths = 4
 
 // runner keeps a destination's calls at once within its limit.
 type runner struct {
@@ -38,6 +44,7 @@ type runner struct {
 	expiring bool
 	// ahead is how many slots it has earned.
 	ahead int
+	instants instants
 }
 
 // earn counts a call that its target has answered.
@@ -88,13 +95,19 @@ func Start[J Job](jobs []J) {
 func (d *destination) staff() {
 	switch {
 	case d.ready.Len() == 0 || d.starting:
+	case d.running > 0 && d.instants.usual():
+		d.helpLater()
 	case d.running < d.calls():
-		d.running, d.starting = d.running+1, true
-		d.pool.executor.workers.run(d.run)
+		d.addGoroutine()
 	case !d.expiring:
 		d.expiring = true
 		time.AfterFunc(longestQueue, d.withdrawStale)
 	}
+}
+
+func (d *destination) addGoroutine() {
+	d.running, d.starting = d.running+1, true
+	d.pool.executor.workers.run(d.run)
 }
 
 func (d *destination) run() {
@@ -119,9 +132,16 @@ func (d *destination) nextJob(first bool) Job {
 	d.starting = d.starting && !first
 	var job Job
 	if d.ready.Len() > 0 && d.running <= d.calls() {
-		job = d.ready.Pop()
+		if first {
+			prefetch.Front(d.ready.Items(), JobDepths)
+		}
+		prefetch.Ahead(d.ready.Items(), JobDepths)
+		job, d.instants.taken = d.ready.Pop(), d.instants.taken+1
 	} else {
 		d.running--
+	}
+	if d.ready.Len() == 0 {
+		d.instants.needNoHelp()
 	}
 	d.staff()
 	return job
@@ -136,7 +156,7 @@ func (d *destination) withdrawStale() {
 		if left := first.savedAt + longestQueue - d.pool.executor.now(); left > 0 {
 			time.AfterFunc(left, d.withdrawStale)
 		} else {
-			stale, d.runner = d.ready.Items(), runner{running: d.running, starting: d.starting}
+			stale, d.runner = d.ready.Items(), runner{running: d.running, starting: d.starting, instants: instants{timer: d.instants.timer}}
 		}
 	}
 	d.unlock()
