@@ -54,7 +54,7 @@ func (t *runner) admit(batch *arrival, s *scratch) {
 }
 
 func (t *runner) deliverUnlocked(s *scratch) {
-	if s.Replies.Len() > 0 {
+	if s.Replies.Len()+len(s.Calls) > 0 {
 		t.mu.Unlock()
 		s.deliver()
 		t.mu.Lock()

@@ -36,5 +36,8 @@ const (
 	closeWait = 2 * time.Second
 )
 
+// While memory is plentiful, each goroutine may be behind in counting it by one part in uncountedShare of the budget.
+const uncountedShare = 4096
+
 // dumpBytes bounds the dump of goroutines in which a hung handler's stack is sought.
 const dumpBytes = 16 << 20

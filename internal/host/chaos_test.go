@@ -22,12 +22,18 @@ import (
 // moved, held up and shown stale images. No host dies, so every release must
 // end by its own run's word, and the crane's record must match the journal's.
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
-	for seed := range uint64(12) {
+	const calmSeeds = 12
+	for seed := range uint64(calmSeeds + 4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
 				subjects := []string{box, other, box + "2"}
 				for _, name := range []string{"a", "b", "c"} {
-					n := s.start(name, func(c *host.Config) { c.Memory.Bytes = 2000 }) // Two subjects at most.
+					n := s.start(name, func(c *host.Config) {
+						c.Memory.Bytes = 2000 // Two subjects at most.
+						if seed >= calmSeeds {
+							busy(c)
+						}
+					})
 					n.setRewrite(staleImages(rand.New(rand.NewPCG(seed, 0))))
 				}
 				ctx, calm := context.WithCancel(t.Context())

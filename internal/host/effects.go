@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/actor"
 	"github.com/tessel-freight/tessel/internal/host/base"
 	"github.com/tessel-freight/tessel/internal/host/calls"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // scratch is a goroutine's batch of effects for one runner. It is the actor.Worker of each turn that the goroutine runs.
@@ -19,6 +20,9 @@ type scratch struct {
 	serving *resident
 	mail    actor.Mail
 	told    []told
+	prints  []hashmap.Print
+	// uncounted is its change to the host's AwakeBytes that is yet to be made.
+	uncounted int64
 }
 
 func (t *runner) takeScratch() *scratch {
@@ -33,7 +37,8 @@ func (t *runner) takeScratch() *scratch {
 
 // putBack is for one that has no effects left.
 func (s *scratch) putBack() {
-	s.serving, s.mail = nil, actor.Mail{}
+	addIfAny(&s.runner.AwakeBytes, s.uncounted)
+	s.serving, s.mail, s.uncounted = nil, actor.Mail{}, 0
 	s.runner.host.scratches.Put(s)
 }
 
@@ -69,7 +74,11 @@ func (s *scratch) count() {
 	}
 	addIfAny(&t.calls.Releases, c.Releases) // A release is in both for a while, and never in neither.
 	addIfAny(&t.calls.Attempts, c.Attempts)
-	addIfAny(&t.AwakeBytes, c.Bytes)
+	// Each commitment changes that figure and changes it back, and every core reads it after each turn.
+	if s.uncounted += c.Bytes; max(s.uncounted, -s.uncounted) > t.Memory.Bytes/uncountedShare || t.NearBudget() {
+		addIfAny(&t.AwakeBytes, s.uncounted)
+		s.uncounted = 0
+	}
 	addIfAny(&t.host.queued, -c.Answered)
 	if c.Settling != (actor.Turnover{}) {
 		t.actors.Settling.Add(c.Settling)
@@ -90,7 +99,7 @@ func (s *scratch) submitSteps(urgent bool) {
 	t := s.runner
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.addSteps(s); urgent || t.outgoing.full() || t.workers.due.Len() == 0 && !s.serving.HasRequests() {
+	if t.addSteps(s); urgent || t.outgoing.open.full() || t.workers.due.Len() == 0 && !s.serving.HasRequests() {
 		t.propose()
 	} else {
 		t.startWatch() // It sends them if the next are slow.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/cpu"
 	"golang.org/x/time/rate"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -73,6 +74,8 @@ type Config struct {
 	MayStart func(*tesselv1.Commitment) bool
 	// OnBoard is for the same rig. It says which subjects fire their own timers and release ahead.
 	OnBoard func(subject string) bool
+	// LeastRest is for rigs that are too small to make a shard busy. Each then acts as if it were, and its worker rests this long.
+	LeastRest time.Duration
 }
 
 // These are what a host is given.
@@ -105,11 +108,14 @@ type Host struct {
 
 	// began is where the stopwatch of handlers starts.
 	began time.Time
+	// leastRest is 0, except in tests of what a busy shard does.
+	leastRest time.Duration
 	// scratches are lent to the goroutines that give turns.
 	scratches sync.Pool
 	failures  failureLog
 	hung      atomic.Pointer[tesselv1.Stalled]
 
+	_ cpu.CacheLinePad
 	// queued is the weight of the requests that are not yet answered.
 	queued       atomic.Int64
 	fencedWrites atomic.Uint64
@@ -118,7 +124,7 @@ type Host struct {
 
 // New starts a host.
 func New(config Config) *Host {
-	h := &Host{Env: newEnv(config), began: time.Now(), inquire: config.Inquire}
+	h := &Host{Env: newEnv(config), began: time.Now(), inquire: config.Inquire, leastRest: config.LeastRest}
 	h.Ctx, h.cancel = context.WithCancel(context.Background())
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
 	h.cores = permit.NewCores(h.Cores)

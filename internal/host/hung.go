@@ -31,6 +31,8 @@ type worker struct {
 	// atWork is unset until it has a core, and while it is parked. movedIn is the workers' watch in which it last took something up.
 	atWork  bool
 	movedIn uint64
+	// calling is set while it makes instant calls, until it is replaced.
+	calling bool
 
 	// It has been at the same turn and call for seenFor. That counts the watch's looks, so a frozen process adds nothing.
 	seenTurn, seenCall uint64
@@ -155,6 +157,9 @@ func (t *runner) depart(m *worker) {
 	}
 	t.mu.Lock()
 	t.workers.all = without(t.workers.all, m)
+	if m.calling {
+		t.replaceCaller(m)
+	}
 	a, givenUp := m.serving, m.givenUp
 	t.mu.Unlock()
 	if givenUp {
@@ -171,6 +176,7 @@ func (t *runner) depart(m *worker) {
 func (t *runner) finishTurn(a *resident, s *scratch, why *tesselv1.Refusal, hurried bool) {
 	how := a.GiveUp(why, hurried)
 	s.Flush(false)
+	addIfAny(&t.AwakeBytes, s.uncounted)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.stopWorking()

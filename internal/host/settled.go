@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/host/actor"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // listeners has a runner's newly opened commitments whose callers wait, and whom to tell when each is settled.
@@ -62,12 +63,18 @@ func (l *listeners) clear() {
 // take acts on a batch of notices, in order. A nil settlement sends its listener to the shard.
 func (l *listeners) take(notices []actor.Notice, s *scratch) {
 	l.mu.Lock()
-	for i, n := range notices {
-		id := hashmap.OfString(n.Commitment)
-		if n.Opened {
+	ids := s.prints[:0]
+	for _, n := range notices {
+		ids = append(ids, hashmap.OfString(n.Commitment))
+		l.young.Expect(ids[len(ids)-1])
+	}
+	s.prints = ids
+	for i, id := range ids {
+		if notices[i].Opened {
 			*l.young.Add(id) = nil
 		} else if found, in := l.find(id); found != nil {
 			if *found != nil {
+				prefetch.Behind(*found, listenerBytes)
 				s.told = append(s.told, told{*found, notices[i].Settlement})
 			}
 			in.Delete(id)
@@ -83,6 +90,9 @@ func (l *listeners) take(notices []actor.Notice, s *scratch) {
 	}
 	s.told = emptied(s.told)
 }
+
+// listenerBytes is about the size of the usual one.
+const listenerBytes = 320
 
 // told is a listener that is about to hear.
 type told struct {

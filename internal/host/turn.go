@@ -37,7 +37,6 @@ func (t *runner) runTurn(a *resident, s *scratch) {
 	if a.cutShort.Load() {
 		a.cutShort.Store(false)
 	}
-	t.spares.BeginTurn(&a.Subject)
 	t.spares.Trade(&s.Scratch)
 	if t.closed {
 		t.remove(a)
@@ -67,7 +66,6 @@ func (t *runner) claimTurn(a *resident) bool {
 		return false
 	}
 	t.engage(a)
-	t.spares.BeginTurn(&a.Subject)
 	return true
 }
 
@@ -81,7 +79,7 @@ func (t *runner) endClaim(a *resident, how actor.Ending, s *scratch) {
 }
 
 func (t *runner) endTurn(a *resident, how actor.Ending) {
-	t.spares.EndTurn(&a.Subject)
+	a.CountAnswered()
 	if a.stirred || how == actor.EndReady {
 		t.queueTurn(a)
 		return

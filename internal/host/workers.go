@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/fifo"
 	"github.com/tessel-freight/tessel/internal/platform/pace"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // workers gives a runner's subjects their turns. Usually one goroutine does, so the runner, the queue to its
@@ -30,9 +31,11 @@ type workers struct {
 	surplus int
 	// admitting says that a worker is putting subjects in line, and will start the watch if it needs one.
 	admitting bool
-	// resting says that the only worker is letting work gather, and will soon look again.
-	resting  bool
-	gatherer pace.Gatherer
+	// While the shard is busy, a worker that is alone rests after each batch, until restEnds or it is roused.
+	busy, resting bool
+	gatherer      pace.Gatherer
+	restEnds      *time.Timer
+	roused        syncx.Bell
 }
 
 // queueTurn puts a subject in line. Like the rest of this file, it runs under the runner's lock.
@@ -48,6 +51,15 @@ func (t *runner) callWorker() {
 		t.addWorker()
 	} else if !c.admitting && !c.resting {
 		t.startWatch()
+	}
+}
+
+// rouseWorker is callWorker for what must not wait for a rest to end.
+func (t *runner) rouseWorker() {
+	if c := &t.workers; c.resting {
+		c.roused.Ring()
+	} else {
+		t.callWorker()
 	}
 }
 
@@ -81,10 +93,16 @@ func (t *runner) sendHelp() {
 	defer t.mu.Unlock()
 	c, s := &t.workers, t.takeScratch()
 	t.propose()
+	if t.answered.due() {
+		t.takeAnswered(s)
+	}
 	t.admitArrivals(s)
 	t.deliverUnlocked(s)
 	s.putBack()
 	t.now, c.watching = time.Time{}, false
+	if i := slices.IndexFunc(c.all, func(m *worker) bool { return m.calling && m.movedIn != c.watches }); i >= 0 {
+		t.replaceCaller(c.all[i])
+	}
 	if c.working == 0 {
 		return
 	}
@@ -136,12 +154,7 @@ func (t *runner) work() {
 	t.mu.Lock()
 	c.all = append(c.all, m)
 	for {
-		for more := true; more; more = t.rest() {
-			m.atWork = true
-			t.runBatches(m)
-			m.atWork = false
-		}
-		t.stopWorking()
+		t.shift(m)
 		if c.parked || t.closed {
 			t.mu.Unlock()
 			return
@@ -153,25 +166,46 @@ func (t *runner) work() {
 	}
 }
 
+// shift works until nothing waits, or the worker is not needed.
+func (t *runner) shift(m *worker) {
+	for more := true; more; more = t.rest() {
+		if m.atWork = true; !t.runBatches(m) {
+			return
+		}
+		m.atWork = false
+	}
+	t.stopWorking()
+}
+
 // rest lets work gather while the shard is busy, and reports whether any has.
 func (t *runner) rest() bool {
 	c := &t.workers
-	span := c.gatherer.Rest(time.Since(t.host.began), restParts)
-	if span == 0 || c.working > 1 || t.closed {
+	span := max(c.gatherer.Rest(time.Since(t.host.began), restParts), t.host.leastRest)
+	if c.busy = span > 0; !c.busy || c.working > 1 || t.closed {
 		return false
 	}
+	if c.resting = true; c.restEnds == nil {
+		c.restEnds = time.NewTimer(span)
+	} else {
+		c.restEnds.Reset(span)
+	}
 	c.stopWatch()
-	c.resting = true
 	t.mu.Unlock()
-	time.Sleep(span)
+	select {
+	case <-c.restEnds.C:
+	case <-c.roused:
+	}
 	t.mu.Lock()
 	c.resting = false
+	if len(c.roused) > 0 {
+		<-c.roused
+	}
 	return t.hasWork()
 }
 
 // hasWork reports whether anything waits for a worker.
 func (t *runner) hasWork() bool {
-	return t.workers.due.Len() > 0 || len(t.arrivals) > 0 || t.outgoing.open != nil
+	return t.workers.due.Len() > 0 || len(t.arrivals) > 0 || !t.outgoing.open.empty() || t.answered.due()
 }
 
 func (t *runner) stopWorking() {
@@ -192,7 +226,8 @@ func (c *workers) stopWatch() {
 }
 
 // runBatches is the path of a step: requests go to their subjects, subjects decide, and their steps go to the shard.
-func (t *runner) runBatches(m *worker) {
+// It reports false if the worker has been replaced.
+func (t *runner) runBatches(m *worker) (stillWorking bool) {
 	s := t.takeScratch()
 	s.Draft.CountCalls(&m.calls)
 	m.scratch = s
@@ -201,9 +236,15 @@ func (t *runner) runBatches(m *worker) {
 		case c.surplus > 0 && c.working > 1:
 			t.startWatch()
 			s.putBack()
-			return
-		case t.outgoing.full():
+			return true
+		case t.outgoing.open.full():
 			t.propose()
+		case t.answered.due():
+			if t.takeAnswered(s); !t.makeCalls(m, s) {
+				s.putBack()
+				return false
+			}
+			prefetch.Front(c.due.Items(), actor.TurnDepths)
 		case len(t.arrivals) > 0:
 			c.admitting = true
 			t.admitArrivals(s)
@@ -213,17 +254,17 @@ func (t *runner) runBatches(m *worker) {
 		case c.due.Len() > 0:
 			prefetch.Ahead(c.due.Items(), actor.TurnDepths)
 			m.serving, m.turns = c.due.Pop(), m.turns+1
-			if c.due.Len() > 0 || t.outgoing.open != nil {
+			if c.due.Len() > 0 || !t.outgoing.open.empty() {
 				t.startWatch()
 			}
 			t.runTurn(m.serving, s)
 			m.serving, c.turnsEnded = nil, c.turnsEnded+1
-		case t.outgoing.open != nil:
+		case !t.outgoing.open.empty():
 			t.propose()
 		default:
 			// Not deferred, since the scratch of a worker that is lost in a handler is still needed.
 			s.putBack()
-			return
+			return true
 		}
 	}
 }

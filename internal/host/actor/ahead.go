@@ -65,6 +65,7 @@ func (at *attempt) Prefetch(depth int) {
 		prefetch.Value(at)
 	case depth == 1:
 		prefetch.Value(at.Commitment)
+		at.Permit.Prefetch()
 	default:
 		prefetch.Value(at.Commitment.Release)
 		prefetch.Value(at.Commitment.Promise)
@@ -72,18 +73,27 @@ func (at *attempt) Prefetch(depth int) {
 	}
 }
 
-// Prefetch fetches what a step needs to be acknowledged.
-func (f *InFlight) Prefetch() {
-	prefetch.Value(f.work)
-	prefetch.Value(f.receipt)
-	prefetch.Value(f.request)
-	if at := cmp.Or(f.releases.first, f.outcomes.first); at != nil {
-		prefetch.Value(&at.Call)
-		prefetch.Value(&at.next)
+// Prefetch implements prefetch.Chain, with three depths, for a step that is about to be given its result.
+func (f *InFlight) Prefetch(depth int) {
+	switch depth {
+	case 0:
+		prefetch.Value(f)
+	case 1:
+		prefetch.Value(f.work)
+		if r := f.request; r != nil {
+			prefetch.Value(r)
+			prefetch.Value(f.receipt)
+		}
+		if at := cmp.Or(f.releases.first, f.outcomes.first); at != nil {
+			prefetch.Value(at)
+		}
+		if len(f.changes) > 0 {
+			prefetch.Text(f.changes[0].id)
+			prefetch.Value(f.changes[0].settled)
+		}
+	default:
+		if at := f.releases.first; at != nil {
+			prefetch.Value(at.Commitment)
+		}
 	}
-	if len(f.changes) > 0 {
-		prefetch.Text(f.changes[0].id)
-		prefetch.Value(f.changes[0].settled)
-	}
-	f.view.Prefetch(0)
 }

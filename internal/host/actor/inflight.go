@@ -207,7 +207,7 @@ func (a *Subject) submit(f *InFlight, step *decide.Step) {
 // that is left is to answer and to start their actions, which runs no handler.
 // Anything more gets a turn of its own.
 func (a *Subject) Acknowledge(s *Scratch) Ending {
-	a.scratch = s
+	a.enter(s)
 	a.acknowledge()
 	settled := a.view != nil && !a.fenced && !a.tasksDue && !a.woken && !a.moreItems && a.wakesRead == a.wakes
 	if settled && a.leaving == nil && !a.before(a.quietUntil) {

@@ -8,12 +8,15 @@ const (
 	attemptsAtHand = 8
 	// mostSpares bounds each sort for a shard.
 	mostSpares = 8 << 10
+	// mostPending bounds those parts of subjects for a scratch.
+	mostPending = 1 << 10
 )
 
 // recycled has a scratch's records.
 type recycled struct {
 	requests spares[Request]
 	attempts spares[attempt]
+	pending  spares[pending]
 }
 
 // recycle takes the cause of a step that was accepted, or nil.

@@ -148,9 +148,8 @@ func (r *rig) turns(events ...actor.Event) (how actor.Ending) {
 	for how = actor.EndReady; how == actor.EndReady; {
 		m := *r.mail()
 		*r.mail() = actor.Mail{}
-		r.spares.BeginTurn(&r.subject)
 		how = r.subject.Turn(&m, &r.scratch)
-		r.spares.EndTurn(&r.subject)
+		r.subject.CountAnswered()
 		r.Flush(false)
 	}
 	return how

@@ -4,17 +4,23 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 )
 
 // Settling estimates how many young commitments are open. It tells their ages by the numbers in their ids, and forgets
 // one after two spans: that waits for its target, or has left this host. So no error of the count lasts longer.
 type Settling struct {
-	// last is the number of the newest commitment.
+	_ cpu.CacheLinePad
+	// last is the number of the newest commitment. Every core writes it.
 	last atomic.Uint64
+	_    cpu.CacheLinePad
 	// Both have the present span first. A span's commitments have numbers above its mark.
 	marks [2]atomic.Uint64
+	_     cpu.CacheLinePad
 	open  [2]atomic.Int64
+	_     cpu.CacheLinePad
 	// ticks counts those of the present span.
 	ticks int
 	// coresFull is as of the last tick.

@@ -42,13 +42,13 @@ func (a *Subject) audited(found *tesselv1.Provenance) {
 
 // Measured ends a turn in which another goroutine has encoded the state. If that hangs, it keeps the view.
 func (a *Subject) Measured(snapshot *tesselv1.Snapshot, err error, s *Scratch) (lostView bool) {
-	a.scratch = s
+	a.enter(s)
 	if a.tail.Measured(&a.Kind.Size, snapshot, err); errors.Is(err, crashguard.ErrGivenUp) {
 		a.discard()
 		lostView = true
 	}
 	a.weigh()
-	a.scratch = nil
+	a.exit()
 	return lostView
 }
 

@@ -70,7 +70,8 @@ const (
 
 // Turn takes the mail, and then does what can be done now.
 func (a *Subject) Turn(m *Mail, s *Scratch) Ending {
-	a.scratch, a.draft = s, &s.Draft
+	a.enter(s)
+	a.draft = &s.Draft
 	if a.run != 0 && a.run != a.shard.Run.Load() {
 		if a.view != nil {
 			a.emit(KeepStandby{a.ID, a.Kind, a.view, a.tail})
@@ -111,10 +112,14 @@ func (a *Subject) advance() bool {
 // rest ends any turn.
 func (a *Subject) rest(ready bool) Ending {
 	how := a.trim(ready)
-	if a.weigh(); a.shard.ChecksInvariants {
+	// Only a whole turn changes a view, which a short one would have to fetch.
+	if a.draft != nil || a.view == nil {
+		a.weigh()
+	}
+	if a.shard.ChecksInvariants {
 		a.checkInvariants(how)
 	}
-	a.scratch, a.draft = nil, nil
+	a.exit()
 	return how
 }
 
@@ -209,7 +214,7 @@ func (a *Subject) lose() {
 
 // Abandon is a subject's last turn on a host that is closing.
 func (a *Subject) Abandon(m *Mail, s *Scratch) {
-	a.scratch = s
+	a.enter(s)
 	for r := m.requests.pop(); r != nil; r = m.requests.pop() {
 		a.waiting.push(r)
 	}

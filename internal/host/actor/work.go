@@ -94,7 +94,6 @@ func (s *spares[T]) takeWarm() *T {
 // Spares has the parts that subjects have given back. One lock guards it, and the mail of all subjects that use it.
 type Spares struct {
 	work     spares[work]
-	pending  spares[pending]
 	requests spares[Request]
 	attempts spares[attempt]
 }
@@ -106,19 +105,25 @@ func (s *Spares) Engage(a *Subject) {
 	}
 }
 
-// BeginTurn comes before each. The subjects with nothing pending so take turns with the same few parts.
-func (s *Spares) BeginTurn(a *Subject) {
-	if a.pending == nil {
-		a.pending = s.pending.takeWarm()
+// CountAnswered follows each turn, under the loop's lock.
+func (a *Subject) CountAnswered() { a.queued, a.answered = a.queued-a.answered, 0 }
+
+// enter begins any turn. The subjects with nothing pending take turns with the same part, which so stays in the cache.
+func (a *Subject) enter(s *Scratch) {
+	if a.scratch = s; a.pending == nil {
+		a.pending = s.recycled.pending.takeWarm()
 	}
 }
 
-// EndTurn comes after each.
-func (s *Spares) EndTurn(a *Subject) {
-	if a.queued, a.answered = a.queued-a.answered, 0; a.none() {
-		s.pending.give(a.pending)
+// exit ends any turn.
+func (a *Subject) exit() {
+	if a.none() {
+		if spare := &a.scratch.recycled.pending; len(*spare) < mostPending {
+			spare.give(a.pending)
+		}
 		a.pending = nil
 	}
+	a.scratch, a.draft = nil, nil
 }
 
 // Disengage is for a subject that has no mail, and whose last turn ended as EndEmpty or EndBare.

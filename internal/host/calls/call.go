@@ -175,6 +175,15 @@ func Start(calls []*Call) {
 	}
 }
 
+// StartOrLend is as in package executor.
+func StartOrLend(calls []*Call) executor.Lent {
+	if calls[0].kept == nil {
+		return executor.StartOrLend(calls)
+	}
+	Start(calls)
+	return executor.Lent{}
+}
+
 // Slot implements executor.Job.
 func (at *Call) Slot() (*executor.Call, time.Duration) { return &at.Permit, at.releaseTook }
 

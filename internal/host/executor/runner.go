@@ -43,7 +43,7 @@ type runner struct {
 	// While expiring is set, a timer will run withdrawStale.
 	expiring bool
 	// ahead is how many slots it has earned.
-	ahead int
+	ahead    int
 	instants instants
 }
 
@@ -67,7 +67,22 @@ func (d *destination) earn(c *Call, now time.Duration) {
 }
 
 // Start makes the calls of some saved releases, each as soon as its destination has room. A tractor has Call.Enter instead.
-func Start[J Job](jobs []J) {
+func Start[J Job](jobs []J) { start(jobs, false) }
+
+// StartOrLend is Start for a goroutine that can make some calls itself. It must Make those that it is lent, and any may still block.
+func StartOrLend[J Job](jobs []J) Lent { return start(jobs, true) }
+
+// Lent is a place among the goroutines of a destination whose calls have been instant, or none.
+type Lent struct{ at *destination }
+
+// Make returns once no call waits.
+func (l Lent) Make() {
+	if l.at != nil {
+		l.at.run()
+	}
+}
+
+func start[J Job](jobs []J, mayLend bool) (lent Lent) {
 	var d *destination
 	var now time.Duration
 	for _, job := range jobs {
@@ -79,6 +94,9 @@ func Start[J Job](jobs []J) {
 			d = c.permit.at
 			now = d.pool.executor.now()
 			d.lock()
+			if mayLend && d.instants.usual() && !d.starting && d.running < d.calls() {
+				d.running, d.starting, lent, mayLend = d.running+1, true, Lent{d}, false
+			}
 		}
 		c.savedAt, c.saveTook = now, saveTook
 		d.saving.remove(c)
@@ -88,6 +106,7 @@ func Start[J Job](jobs []J) {
 	if d != nil {
 		d.unlock()
 	}
+	return lent
 }
 
 // staff sees that what is ready is served. It starts one goroutine at a time, and that one starts the next only if calls still

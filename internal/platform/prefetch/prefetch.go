@@ -29,7 +29,10 @@ const lineBytes = 64
 func Captured[T any](f func(T)) { lines(*(*unsafe.Pointer)(unsafe.Pointer(&f)), lineBytes) }
 
 // Held starts to fetch the start of what an interface holds.
-func Held(v any) { lines((*[2]unsafe.Pointer)(unsafe.Pointer(&v))[1], lineBytes) }
+func Held(v any) { Behind(v, lineBytes) }
+
+// Behind is Held for a value of some size.
+func Behind(v any, size uintptr) { lines((*[2]unsafe.Pointer)(unsafe.Pointer(&v))[1], size) }
 
 // Chain is something whose memory is found by following pointers, one depth after another.
 type Chain interface {
