@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/grpc"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -13,8 +15,6 @@ import (
 )
 
 const (
-	// receiptMemory is about what a receipt takes beyond its encoded size, with its refusal.
-	receiptMemory = 256
 	// A backlog is charged in steps of heldStep, so that most receipts need no lock of the server's.
 	heldStep = 32 << 10
 )
@@ -27,22 +27,36 @@ type outbox struct {
 	// These are as in ReceiptBatch.
 	sendLimit, arrived atomic.Uint64
 
-	mu       sync.Mutex
-	drained  sync.Cond
-	batches  []*sizedBatch
-	bytes    int
-	receipts int
-	held     int
-	expected int
-	// usual is about how many receipts the larger batches have had of late.
-	usual    int
-	finished bool
-	err      error
+	mu      sync.Mutex
+	drained sync.Cond
+	batches []*sizedBatch
+	bytes   int
+	// memory is what the batches hold, and held is what the connection is charged.
+	memory, held int
+	expected     int
+	finished     bool
+	err          error
 }
 
 type sizedBatch struct {
-	tesselv1.ReceiptBatch
-	bytes int
+	apiwire.OutgoingReceipts
+	bytes, memory int
+}
+
+var spareBatches = sync.Pool{New: func() any { return new(sizedBatch) }}
+
+// send gives a batch up. A large one is not used again, since it would have to be kept, uncounted, while the send blocks.
+func (b *sizedBatch) send(stream grpc.ServerStream) error {
+	if b.Len() > 0 && b.Memory() <= heldStep {
+		defer b.recycle()
+	}
+	return stream.SendMsg(&b.OutgoingReceipts)
+}
+
+func (b *sizedBatch) recycle() {
+	b.Reset()
+	b.bytes, b.memory = 0, 0
+	spareBatches.Put(b)
 }
 
 func newOutbox(c *conn) *outbox {
@@ -81,7 +95,8 @@ func (o *outbox) put(tags []uint64, replies []reply.Reply) {
 
 func (o *outbox) add(tag uint64, receipt *tesselv1.Receipt) {
 	const overhead = 16 // For the tag and the framing.
-	size := receipt.SizeVT() + overhead
+	encoded := receipt.SizeVT()
+	size := encoded + overhead
 	if o.bytes+size > maxReceiptBytes {
 		o.failLocked(refusal.New(refusal.Unknown, "the client left more than %d bytes of receipts unread", maxReceiptBytes))
 	}
@@ -89,14 +104,16 @@ func (o *outbox) add(tag uint64, receipt *tesselv1.Receipt) {
 		return
 	}
 	batch := o.openBatch()
-	batch.Receipts, batch.Tags = append(batch.Receipts, receipt), append(batch.Tags, tag)
-	batch.bytes += size
-	o.bytes, o.receipts = o.bytes+size, o.receipts+1
+	batch.Add(tag, receipt, encoded)
+	batch.bytes, o.bytes = batch.bytes+size, o.bytes+size
+	// A small batch is not charged for the room that it was given, or each would take the server's lock.
+	memory := min(batch.Memory(), 2*batch.bytes)
+	batch.memory, o.memory = memory, o.memory+memory-batch.memory
 }
 
 // account charges the connection for a backlog of receipts, and for the requests that may be waiting behind it.
 func (o *outbox) account() {
-	held := (o.bytes + o.receipts*receiptMemory) / heldStep * heldStep
+	held := o.memory / heldStep * heldStep
 	if o.bytes > pauseReceiptBytes {
 		held += apiwire.WindowBytes
 	}
@@ -108,19 +125,18 @@ func (o *outbox) account() {
 
 func (o *outbox) openBatch() *sizedBatch {
 	if n := len(o.batches); n > 0 {
-		if last := o.batches[n-1]; len(last.Tags) < apiwire.BatchItems && last.bytes < apiwire.BatchBytes {
+		if last := o.batches[n-1]; last.Len() < apiwire.BatchItems && last.bytes < apiwire.BatchBytes {
 			return last
 		}
 	}
-	batch := new(sizedBatch)
-	batch.Receipts, batch.Tags = make([]*tesselv1.Receipt, 0, o.usual), make([]uint64, 0, o.usual)
+	batch := spareBatches.Get().(*sizedBatch)
 	o.batches = append(o.batches, batch)
 	o.ready.Ring()
 	return batch
 }
 
 // take returns the oldest batch, or an empty one. After the last receipt of a finished stream it returns io.EOF.
-func (o *outbox) take() (*tesselv1.ReceiptBatch, error) {
+func (o *outbox) take() (*sizedBatch, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	over := o.finished && o.expected == 0
@@ -130,18 +146,17 @@ func (o *outbox) take() (*tesselv1.ReceiptBatch, error) {
 	case len(o.batches) == 0 && over:
 		return nil, io.EOF
 	case len(o.batches) == 0:
-		return new(tesselv1.ReceiptBatch), nil
+		return new(sizedBatch), nil
 	}
 	batch := o.batches[0]
 	o.batches[0], o.batches = nil, o.batches[1:]
-	o.bytes, o.usual = o.bytes-batch.bytes, max(len(batch.Tags), o.usual*3/4)
-	o.receipts -= len(batch.Tags)
+	o.bytes, o.memory = o.bytes-batch.bytes, o.memory-batch.memory
 	o.account()
 	o.drained.Signal()
 	if len(o.batches) > 0 || over {
 		o.ready.Ring()
 	}
-	return &batch.ReceiptBatch, nil
+	return batch, nil
 }
 
 // finish says that no more receipts will be announced.
@@ -161,7 +176,7 @@ func (o *outbox) fail(err error) {
 
 func (o *outbox) failLocked(err error) {
 	if o.err == nil {
-		o.err, o.batches, o.bytes, o.receipts = err, nil, 0, 0
+		o.err, o.batches, o.bytes, o.memory = err, nil, 0, 0
 		o.account()
 		o.drained.Signal()
 		o.ready.Ring()

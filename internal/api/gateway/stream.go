@@ -80,10 +80,11 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 		if reroutes && rerouted == nil {
 			rerouted = rerouter.Rerouted()
 		}
-		batch, err := out.take()
+		receipts, err := out.take()
 		if err != nil {
 			return err
 		}
+		batch := &receipts.Rest
 		batch.SendLimit, batch.Arrived = out.sendLimit.Load(), out.arrived.Load()
 		if routes := s.home.Backend.Routes(); routes != told {
 			batch.Routes, batch.Version, told = routes, version.Current, routes
@@ -94,9 +95,9 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 		if beat {
 			batch.UptimeMs, batch.Awaiting = limits.Reading(s.clock.Uptime()), uint32(s.settlements.Open())
 		}
-		if beat || len(batch.Receipts) > 0 || batch.Routes != nil || batch.SendLimit != toldLimit {
+		if beat || receipts.Len() > 0 || batch.Routes != nil || batch.SendLimit != toldLimit {
 			toldLimit = batch.SendLimit
-			if err := stream.Send(batch); err != nil {
+			if err := receipts.send(stream); err != nil {
 				return err
 			}
 		}
