@@ -22,16 +22,22 @@
 //  4. Steps gather in a proposal, which leaves when no more are about to be decided, or it is full (propose.go).
 //     It also leaves before a handler of a kind that has been slow.
 //  5. The goroutine that brings a proposal's results gives each of its subjects a short turn, which runs no handler.
-//     Their effects gather in one batch, so the receipts leave together, and so do the calls (effects.go).
+//     Their effects gather in one batch, so the receipts leave together, and so do the calls (results.go, effects.go).
 //  6. Package calls checks each lease by a fresh reading of the clock, calls the performer, and mails the call back (resident.go).
 //  7. The subject's next turn records the outcome, in a step that goes the same way.
 //     The callers that await that proposal's settlements get their receipts together (settled.go).
 //
 // A request for a subject that this host does not hold, or not in memory, gets a nil receipt, and package dispatch finds its holder.
 //
+// # A busy shard
+//
+// While many steps are in flight and saves are slow, the worker rests after each batch, for an eighth of a save, so that its next is larger.
+// It then also does step 5, and step 6 for a performer whose calls have been instant. So 5, 6 and 7 run in a row on one core.
+// If such a call does not return within two helpAfter, another goroutine takes the worker's place.
+//
 // # Slow handlers
 //
-// No effect waits for a handler. After helpAfter the workers' watch sends what was decided, admits what has arrived, and starts
+// No effect waits for a handler. After helpAfter the workers' watch sends what was decided, takes results, admits what has arrived, and starts
 // another goroutine for the other subjects, unless one is free. After crashguard.GiveUpAfter the call is given up (hung.go).
 //
 // # Who repeats what

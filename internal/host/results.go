@@ -44,7 +44,7 @@ func (t *runner) leaveForWorker(p *proposal) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	a := &t.answered
-	if behind := a.taking || a.waiting.Len() > 0; !behind && (!t.workers.busy || t.closed) {
+	if behind := a.taking || a.waiting.Len() > 0; !behind && (!t.workers.busy || t.closed || slices.ContainsFunc(t.workers.all, (*worker).servesSlowKind)) {
 		return false
 	}
 	if a.waiting.Push(p); a.due() {
@@ -52,6 +52,8 @@ func (t *runner) leaveForWorker(p *proposal) bool {
 	}
 	return true
 }
+
+func (m *worker) servesSlowKind() bool { return m.serving != nil && m.serving.Kind.Slowness.Slow() }
 
 // takeAnswered lets go of the lock while it acknowledges all that wait. It leaves their calls in the scratch.
 func (t *runner) takeAnswered(s *scratch) {
