@@ -58,7 +58,7 @@ func TestStalledReadersTakeNoMoreMemoryThanIsCounted(t *testing.T) {
 					_ = c.WriteData(1, false, piece)
 				}
 			}
-		}, 250, 32},
+		}, 500, 32},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inRig(t, func(r *rig) {
