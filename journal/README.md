@@ -163,6 +163,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 
 ## Versions
 
+- [The image, and Kubernetes](image-and-kubernetes.md): building with no daemon, and making an eviction ask the site.
 - [Upgrades](upgrades.md): versions of Tessel and of its applications.
 - [Rolling upgrades](rolling-upgrades.md): two versions in one site, until the finish.
 - [Three formats at once](three-formats.md): upgrading a site that never finished its last upgrade.

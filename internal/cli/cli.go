@@ -2,14 +2,12 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -35,17 +33,6 @@ const (
 	exitInterrupted = 130
 )
 
-// release is set by deploy/release.
-var release string
-
-// version falls back on what `go install` recorded.
-func version() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		return cmp.Or(release, build.Main.Version, "(devel)")
-	}
-	return release
-}
-
 // Main runs a command line and returns its exit code. The first interrupt asks
 // the command to end, and a second ends it.
 func Main(args []string) int {
@@ -64,9 +51,9 @@ func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer
 	root := group("tessel", "Run subjects that keep their journals and commitments through any crash",
 		demoCommand(), devCommand(), serveCommand(), workCommand(), edgeCommand(), configCommand(), clusterCommand(), credentialCommand(),
 		subjectCommand(), commitmentCommand(), parkedCommand(), messageCommand(), journalGroup(), feedCommand(),
-		statusCommand(), hostCommand(), serverCommand(), roomsCommand(), upgradeCommand(), backupCommand(), lossCommand(), keysCommand(), benchCommand())
+		statusCommand(), probeCommand(), hostCommand(), serverCommand(), roomsCommand(), upgradeCommand(), backupCommand(), lossCommand(), keysCommand(), benchCommand())
 	root.PersistentPreRunE = refuseEmptyFlags
-	root.Version = version()
+	root.Version = versionLine()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(append([]string{}, args...)) // Given nil, cobra reads os.Args.
 	root.SetIn(in)
