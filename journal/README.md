@@ -73,6 +73,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 
 ## Requests and handlers
 
+- [The Python client](python-client.md): safe retries and revocations on the standard library alone.
 - [Finding late jobs](finding-late-jobs.md): where labels and due times live, and their indexes.
 - [Mending mishaps](mending-mishaps.md): work that never started, and messages that are stuck, late or refused.
 - [Request ids](request-ids.md): how ids are remembered.

@@ -156,6 +156,7 @@ func scripts() []*job {
 		script("examples", "tutorial", 2, ports, ".ci/tutorial", "docs/tutorial.md", "examples/library/"),
 		script("examples", "node", 2, "", ".ci/node-example", "examples/node/", "proto/"),
 		script("examples", "typescript", 2, sdk, ".ci/typescript", "sdk/", "docs/typescript.md"),
+		script("examples", "python", 2, "", ".ci/python", "sdk/python/", "docs/python.md"),
 		script("examples", "installation", 4, "", ".ci/installation", "deploy/", "test/image/"),
 		script("examples", "vda5050", 3, "", ".ci/vda5050", "vda5050/"),
 		script("examples", "bench", 3, "", "go test -C bench -count=1 -v ./...", "bench/"),
