@@ -198,7 +198,7 @@ func (b boundPerformer[A]) CanStop() bool { return b.performer.Stop != nil }
 func (b boundPerformer[A]) Stop(ctx context.Context, c *Commitment) kind.Result {
 	call, err := b.call(c)
 	if err == nil {
-		err = b.performer.Stop(ctx, call)
+		err = b.performer.Stop(withTrace(ctx, c), call)
 	}
 	return classify(nil, err)
 }

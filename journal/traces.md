@@ -42,6 +42,7 @@ The budgets for work without a trace did not move. The 25 allocations are the ge
 | A failover | `TestTheCranesSpanJoinsTheCallersTraceAfterAFailover`, on real processes with OpenTelemetry's SDK, by HTTP, gRPC and the Go client |
 | A restore, a power cut, a chosen key | `TestATraceFollowsItsRequestAndNoOther` |
 | A tractor, a worker, TypeScript | `TestAKindConforms`, case "traces"; `TestEveryPosterPassesATraceOn` |
+| A question; a stop | `TestATraceComesBackWithARefusedQuestionAndGoesOnToAStop`. Both were added beside traces, and a refusal that was turned back had lost its trace. |
 | A queued request | `TestATraceWaitsInTheInboxWithItsRequest` |
 | Another site; an unfinished upgrade | `TestATraceIsDroppedForASiteWhoseUpgradeIsUnfinished` |
 | A move, a drain, a dock, a takeover, an abandonment | No test of their own. The next holder loads the promise, as after a failover. |

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -59,15 +60,19 @@ func newTracedYard(t *testing.T) *tracedYard {
 		return nil
 	})
 	note := tessel.Performer[string]{Do: func(_ context.Context, call tessel.Call[string]) ([]byte, error) {
-		y.mu.Lock()
-		defer y.mu.Unlock()
-		y.seen[call.Payload] = call.Trace.GetTraceparent()
+		y.note(call)
 		return nil, nil
 	}}
 	bound, err := box.Bind(lift.With(note), after.With(note))
 	require.NoError(t, err)
 	y.hosted = bound.Hosted()
 	return y
+}
+
+func (y *tracedYard) note(call tessel.Call[string]) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	y.seen[call.Payload] = call.Trace.GetTraceparent()
 }
 
 func (y *tracedYard) site(s *nodetest.Site, others map[string]node.OtherSite) *nodetest.Site {
@@ -187,5 +192,46 @@ func TestATraceIsLeftOutWhereItWouldPassALimit(t *testing.T) {
 		require.Equal(t, traceparent(1), entry.Trace.GetTraceparent())
 		require.Len(t, entry.Messages, copies)
 		require.Nil(t, entry.Messages[0].Trace)
+	})
+}
+
+func TestATraceComesBackWithARefusedQuestionAndGoesOnToAStop(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		y, job := &tracedYard{T: t, seen: map[string]string{}}, tessel.Define[struct{}]("job")
+		drive := tessel.Action(job, "drive", func(*tessel.Decision, struct{}, tessel.Outcome[string]) {}).ReportsWithin(time.Hour)
+		reserve := tessel.Command(job, "reserve", func(d *tessel.Decision, _ struct{}, _ struct{}) error {
+			if d.Name() == "busy" {
+				return tessel.Refuse("busy", "as asked")
+			}
+			d.Retire()
+			return nil
+		})
+		cancel := tessel.Command(job, "cancel", func(d *tessel.Decision, _ struct{}, id string) error {
+			d.Cancel(id)
+			return nil
+		})
+		tessel.OnAnswer(job, reserve, func(d *tessel.Decision, _ struct{}, a tessel.Answer[struct{}, tessel.None]) {
+			cancel.Schedule(d, "cancel", d.Now().Add(time.Second), drive.Owe(d, cmp.Or(a.Refusal.GetCode(), "granted")))
+		})
+		y.pass = tessel.Command(job, "pass", func(d *tessel.Decision, _ struct{}, o relayOrder) error {
+			reserve.Ask(d, o.Via[0], struct{}{}, time.Minute)
+			return nil
+		})
+		bound, err := job.Bind(drive.With(tessel.Performer[string]{
+			Address: "the tractor",
+			Do:      func(context.Context, tessel.Call[string]) ([]byte, error) { return nil, tessel.Accepted },
+			Stop: func(_ context.Context, call tessel.Call[string]) error {
+				y.note(call)
+				return nil
+			},
+		}))
+		require.NoError(t, err)
+		y.hosted = bound.Hosted()
+		c := y.site(nodetest.NewSite(t, nodetest.NewNetwork(1), "east", 3), nil).Found().Client()
+		for i, ask := range [][2]string{{"busy", "busy"}, {"once", "granted"}, {"once", "retired"}} {
+			y.send(c, "east/job/a", traceparent(i+1), relayOrder{Via: []string{"east/job/" + ask[0]}})
+			y.requireSeen(map[string]string{ask[1]: traceparent(i + 1)})
+		}
 	})
 }

@@ -20,17 +20,17 @@ const firstTurnedBack = 1 << 20
 func TurnBack(m *tesselv1.Delivery, why *tesselv1.Refusal) *tesselv1.Message {
 	switch answer := m.Answer; {
 	case m.Question != nil:
-		return &tesselv1.Message{To: m.From, Answer: &tesselv1.Answer{Question: m.Question.Id, Command: m.Command, Refusal: why}}
+		return &tesselv1.Message{To: m.From, Answer: &tesselv1.Answer{Question: m.Question.Id, Command: m.Command, Refusal: why}, Trace: m.Trace}
 	case answer == nil || answer.Refusal != nil || answer.Returned != nil:
 		return nil
 	default:
-		return &tesselv1.Message{To: m.From, Data: m.Data, Answer: &tesselv1.Answer{Question: answer.Question, Command: answer.Command, Returned: why}}
+		return &tesselv1.Message{To: m.From, Data: m.Data, Answer: &tesselv1.Answer{Question: answer.Question, Command: answer.Command, Returned: why}, Trace: m.Trace}
 	}
 }
 
 // delivery is a message as its receiver gets it.
 func delivery(from string, m *tesselv1.Message) *tesselv1.Delivery {
-	return &tesselv1.Delivery{From: from, Command: m.Command, Data: m.Data, Question: m.Question, Answer: m.Answer}
+	return &tesselv1.Delivery{From: from, Command: m.Command, Data: m.Data, Question: m.Question, Answer: m.Answer, Trace: m.Trace}
 }
 
 // checkExchangeable says why a question or an answer must wait with its sender. In the inbox of an older tractor, later messages would overtake it.
