@@ -43,7 +43,8 @@ type job struct {
 }
 
 // The sorts of job. A stopped one is cancelled at the vehicle, a failing one drops a load that is not there, and a rejected one has an unknown action.
-var sorts = []string{"plain", "acting", "stopped", "failing", "rejected"}
+// An unwanted one would drive for hours, and is cancelled in Tessel. So is a racing one, at about the time of its end.
+var sorts = []string{"plain", "acting", "stopped", "failing", "rejected", "unwanted", "racing"}
 
 type fleet struct {
 	*rig
@@ -100,7 +101,7 @@ func (f *fleet) work(meanwhile func(), calm bool) {
 			for n := 0; n < len(sorts) || !over.Load(); n++ {
 				sort := sorts[n%len(sorts)]
 				if !calm {
-					sort = sorts[max(0, random.IntN(9)-4)]
+					sort = sorts[max(0, random.IntN(len(sorts)+4)-4)]
 				}
 				if !f.order(name, calm, random, sort) {
 					return
@@ -135,6 +136,9 @@ func (f *fleet) order(vehicle string, calm bool, random *rand.Rand, sort string)
 	if f.Context().Err() != nil || !assert.NoError(f, err) {
 		return false
 	}
+	if sort == "unwanted" || sort == "racing" {
+		f.callOff(jobs[0], receipt.Commitments[0], random)
+	}
 	for i, j := range jobs {
 		for j.id = receipt.Commitments[i]; j.end.GetSettlement() == nil; time.Sleep(50 * time.Millisecond) {
 			if j.end, _ = f.client.API().GetCommitment(f.Context(), &tesselv1.GetCommitmentRequest{Subject: subject, Id: j.id}); f.Context().Err() != nil {
@@ -146,6 +150,23 @@ func (f *fleet) order(vehicle string, calm bool, random *rand.Rand, sort string)
 	defer f.mu.Unlock()
 	f.jobs = append(f.jobs, jobs...)
 	return true
+}
+
+// callOff cancels a job at any stage. While it is calm, it waits until the vehicle has the order.
+func (f *fleet) callOff(j *job, id string, random *rand.Rand) {
+	for j.calm && f.Context().Err() == nil {
+		if c, _ := f.client.API().GetCommitment(f.Context(), &tesselv1.GetCommitmentRequest{Subject: j.subject, Id: id}); c.GetAcceptance() != nil || c.GetSettlement() != nil {
+			break
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	time.Sleep(time.Duration(random.IntN([]int{20, 1200}[min(random.IntN(4), 1)])) * time.Millisecond)
+	data, _ := (&tesselv1.Append{Cancel: []string{id}}).MarshalVT()
+	ctx, cancel := context.WithTimeout(f.Context(), patience)
+	defer cancel()
+	if _, err := f.client.Send(ctx, &tesselv1.SendRequest{Subject: j.subject, Command: "append.proto", Data: data}); f.Context().Err() == nil {
+		assert.NoError(f, err)
+	}
 }
 
 // route starts wherever the vehicle is.
@@ -163,6 +184,8 @@ func route(name, sort string, random *rand.Rand) []byte {
 		act("noop")
 	case "stopped":
 		via["nodePosition"] = at(1000)
+	case "unwanted":
+		via["nodePosition"] = at(100_000)
 	case "failing":
 		act("drop")
 	case "rejected":

@@ -33,7 +33,7 @@ type note struct {
 }
 
 func (f *fleet) readRecord() record {
-	r := record{count: map[string]map[string]int{"order": {}, "instantActions": {}, "drive": {}, "finish": {}}}
+	r := record{count: map[string]map[string]int{"order": {}, "instantActions": {}, "drive": {}, "finish": {}, "cancel": {}}}
 	text, _ := os.ReadFile(f.path("record")) // There is none before the first message.
 	for line := range bytes.Lines(text) {
 		var n note
@@ -72,11 +72,18 @@ func (f *fleet) judge(faults int) {
 		if basis == tesselv1.Basis_REPORT {
 			assert.Zero(f, drives, "%s was refused, and driven", j.name)
 		}
+		sort, _, _ := strings.Cut(j.name, "-")
+		if stopped := r.count["cancel"][j.name] > 0; stopped {
+			assert.True(f, end.CancelRequested, "%s was stopped by another order's cancel", j.name)
+			tally["stopped by a cancelOrder"]++
+		} else if sort == "unwanted" && drives > 0 {
+			assert.Equal(f, tesselv1.Basis_RULING, basis, "only a restart of its vehicle can have ended %s", j.name)
+		}
 		// On a busy machine a server may be taken for dead even while it is calm, which can keep a call from leaving.
-		if sort, _, _ := strings.Cut(j.name, "-"); j.calm && r.count["order"][j.name] > 0 {
+		if j.calm && r.count["order"][j.name] > 0 {
 			calm[sort]++
 			assert.NotEqual(f, tesselv1.Basis_RULING, basis, "%s needed an operator", j.name)
-			assert.Equal(f, sort == "plain" || sort == "acting", fulfilled, "%s: %v", j.name, end)
+			assert.Equal(f, sort == "plain" || sort == "acting" || sort == "racing" && finished, fulfilled, "%s: %v", j.name, end)
 			assert.Equal(f, sort == "rejected", drives == 0, "%s: %v", j.name, end)
 		}
 		tally[fmt.Sprintf("%v by %v with %d drives", end.State, basis, drives)]++

@@ -64,7 +64,7 @@ func newRig(t testing.TB, reportWithin time.Duration, more map[string]config.Tar
 	r.uplink = newProxy(t, secure)
 
 	url := "http://site:sesame@" + r.listen
-	targets := map[string]config.Target{"vehicles": {URL: url + "/order", CheckURL: url + "/check", System: "vda5050", ReportWithin: reportWithin}}
+	targets := map[string]config.Target{"vehicles": {URL: url + "/order", CheckURL: url + "/check", StopURL: url + "/stop", System: "vda5050", ReportWithin: reportWithin}}
 	for name, target := range more {
 		targets[name] = target
 	}

@@ -34,6 +34,11 @@ class RecordingVehicle extends AgvController {
     }
   }
 
+  _cancelOrder(context) {
+    if (context.action.actionId.startsWith("cancel-")) this.note("cancel", jobOf(this.currentOrder));
+    super._cancelOrder(context);
+  }
+
   _publishCurrentState() {
     const { lastNodeId, nodeStates, actionStates } = this._currentState;
     const finished = (action) => actionStates.some((s) => s.actionId === action.actionId && s.actionStatus === "FINISHED");

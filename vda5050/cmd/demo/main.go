@@ -59,7 +59,7 @@ func main() {
 
 func startSite(ctx context.Context, firstPort int, gateway string) (*devcluster.Cluster, error) {
 	return devcluster.Start(ctx, devcluster.Options{FirstPort: firstPort, Adjust: devcluster.WithoutBackup, Targets: map[string]config.Target{
-		"vehicles": {URL: "http://" + gateway + "/order", CheckURL: "http://" + gateway + "/check", System: "vda5050", ReportWithin: 2 * time.Minute},
+		"vehicles": {URL: "http://" + gateway + "/order", CheckURL: "http://" + gateway + "/check", StopURL: "http://" + gateway + "/stop", System: "vda5050", ReportWithin: 2 * time.Minute},
 	}})
 }
 

@@ -26,7 +26,7 @@ const (
 	maxRefusals = 64
 )
 
-// call is what Tessel says in a call or a check.
+// call is what Tessel says in a call, a check or a stop.
 type call struct {
 	subject, id, token, destination string
 	body                            []byte
@@ -79,7 +79,7 @@ func (v *vehicle) send(c call) (*order, reply) {
 			return sent, answer
 		}
 		v.mu.Lock()
-		stale := !v.isFresh()
+		stale := !v.isFresh() || v.lastCancel.onItsWay()
 		v.mu.Unlock()
 		if stale {
 			v.requestState()
@@ -138,6 +138,8 @@ func (v *vehicle) obstacle(id string) (why string, passing bool) {
 		return v.outdated, true
 	case !v.isFresh():
 		return "it does not answer", true
+	case v.lastCancel.onItsWay():
+		return "a cancelOrder may still be on its way to it", true
 	}
 	return v.state.Obstacle(), false
 }

@@ -29,12 +29,8 @@ func (g *gateway) check(ctx context.Context, c call) reply {
 		return undecided(why)
 	}
 	if o == nil {
-		owed, err := g.site.Get(ctx, c.subject, c.id)
-		if err != nil {
+		if _, err := v.find(ctx, c); err != nil {
 			return undecided(err.Error())
-		}
-		if owed.Promise.GetDestination() == v.name {
-			v.adopt(owed)
 		}
 	}
 	if !fresh {

@@ -36,6 +36,9 @@ func (v *vehicle) follow(ctx context.Context, o *order) {
 		v.mu.Lock()
 		now := *o
 		v.mu.Unlock()
+		if now.unwanted { // It may have turned up since its last stop, or after a ruling.
+			v.cancel(o)
+		}
 		if next = gap; now.phase == protocol.Rejected && now.callTells {
 			next = min(gap, max(rejectedGap, time.Since(now.askedAt)/4))
 		}
@@ -103,7 +106,6 @@ func (v *vehicle) reread(ctx context.Context, o *order) error {
 
 func (v *vehicle) reportWorking(ctx context.Context, o, now *order) error {
 	began := time.Now()
-	// A stop belongs here: the answer says whether a cancel has been asked for.
 	answer, err := v.site.Report(ctx, &tesselv1.ReportCommitmentRequest{Token: o.token, By: reporter, Outcome: tesselv1.ReportCommitmentRequest_WORKING, Reason: now.reason()})
 	if err != nil && !isVerdict(err) {
 		return err

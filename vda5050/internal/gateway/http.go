@@ -17,7 +17,7 @@ import (
 
 const systemHeader = "Tessel-System"
 
-// handler serves Tessel's calls and checks, and what operators look at. With a password, all but the probe need it.
+// handler serves Tessel's calls, checks and stops, and what operators look at. With a password, all but the probe need it.
 func (g *gateway) handler(password string) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /order", g.serveCall(func(_ *http.Request, c call) reply {
@@ -26,6 +26,7 @@ func (g *gateway) handler(password string) http.Handler {
 		return answer
 	}))
 	mux.HandleFunc("POST /check", g.serveCall(func(r *http.Request, c call) reply { return g.check(r.Context(), c) }))
+	mux.HandleFunc("POST /stop", g.serveCall(func(r *http.Request, c call) reply { return g.stop(r.Context(), c) }))
 	mux.HandleFunc("GET /vehicles", g.serveVehicles)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(g.metrics.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
@@ -89,6 +90,7 @@ type orderView struct {
 	Commitment string `json:"commitment"`
 	Phase      string `json:"phase"`
 	Evidence   string `json:"evidence"`
+	Stopping   bool   `json:"stopping,omitempty"`
 }
 
 func (g *gateway) serveVehicles(w http.ResponseWriter, _ *http.Request) {
@@ -115,7 +117,7 @@ func (v *vehicle) view() vehicleView {
 	}
 	for _, o := range v.orders {
 		if !o.settled {
-			view.Orders = append(view.Orders, orderView{o.subject, o.id, o.phase.String(), o.reason()})
+			view.Orders = append(view.Orders, orderView{o.subject, o.id, o.phase.String(), o.reason(), o.unwanted})
 		}
 	}
 	return view

@@ -8,9 +8,9 @@ import (
 
 // metrics has no label that names a vehicle.
 type metrics struct {
-	registry                                                            *prometheus.Registry
-	states, published, events, eventsDropped, connections, siteFailures prometheus.Counter
-	refused, calls, ends                                                *prometheus.CounterVec
+	registry                                                                     *prometheus.Registry
+	states, published, cancels, events, eventsDropped, connections, siteFailures prometheus.Counter
+	refused, calls, ends                                                         *prometheus.CounterVec
 }
 
 func newMetrics(g *gateway) *metrics {
@@ -39,6 +39,7 @@ func newMetrics(g *gateway) *metrics {
 		refused:       counters("messages_refused_total", "States and connection messages that were refused.", "cause", "malformed", "oversized", "unknown_vehicle"),
 		calls:         counters("calls_total", "Calls, by the status of their answer.", "status", "202", "422", "429", "504"),
 		published:     counter("orders_published_total", "Orders that were sent to the broker."),
+		cancels:       counter("cancels_published_total", "Cancels of orders that were sent to the broker."),
 		ends:          counters("ends_reported_total", "Ends of orders that were reported.", "end", "done", "ended_short", "rejected"),
 		events:        counter("events_total", "Events that were saved in vehicles' journals."),
 		eventsDropped: counter("events_dropped_total", "Events that the site refused, or did not take in time."),

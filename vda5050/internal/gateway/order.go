@@ -30,14 +30,17 @@ type order struct {
 	callTells bool
 	// settled says that Tessel has ended it otherwise. It then holds up no other order, but an end that still shows is reported.
 	settled bool
+	// unwanted says that a stop has come for it.
+	unwanted bool
 
 	phase protocol.Phase
 	// evidence is the state that showed the phase, at shownAt.
-	evidence   *protocol.State
-	shownAt    time.Time
-	shortSince time.Time
-	reportedAt time.Time
-	askedAt    time.Time
+	evidence    *protocol.State
+	shownAt     time.Time
+	shortSince  time.Time
+	reportedAt  time.Time
+	askedAt     time.Time
+	cancelledAt time.Time
 
 	wake chan struct{}
 	stop context.CancelFunc
@@ -121,7 +124,24 @@ func (v *vehicle) adopt(c *tesselv1.Commitment) {
 	if known := v.orders[o.id]; known != nil && (known.token == o.token || known.published) || slices.Contains(v.refusals, o.token) {
 		return
 	}
+	if c.CancelRequested { // An earlier gateway may have sent one.
+		v.lastCancel.begin(time.Now())
+	}
 	v.track(o)
+}
+
+// find adopts the commitment of a check or a stop, and returns its order if the vehicle may have one.
+func (v *vehicle) find(ctx context.Context, c call) (*order, error) {
+	owed, err := v.site.Get(ctx, c.subject, c.id)
+	if err != nil {
+		return nil, err
+	}
+	if owed.Promise.GetDestination() == v.name {
+		v.adopt(owed)
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.orders[c.id], nil
 }
 
 // track needs the lock.

@@ -40,7 +40,9 @@ type rig struct {
 	reports []*tesselv1.ReportCommitmentRequest
 	events  []string
 	handle  func(broker.Message)
-	// held has the orders that the network keeps from the vehicle, if holding.
+	// held has the orders that the network keeps from the vehicle, if holding, and late the instant actions, if delaying.
+	late                     [][]byte
+	delaying                 bool
 	held                     [][]byte
 	holding, cut, siteIsDown bool
 }
@@ -148,6 +150,9 @@ func (r *rig) Publish(topic string, payload []byte, _ time.Duration) error {
 	lost, held := r.cut, r.holding && strings.HasSuffix(topic, "/order")
 	if held {
 		r.held = append(r.held, payload)
+	}
+	if r.delaying && strings.HasSuffix(topic, "/instantActions") {
+		r.late, held = append(r.late, payload), true
 	}
 	r.mu.Unlock()
 	if !lost && !held {

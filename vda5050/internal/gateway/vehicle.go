@@ -24,6 +24,9 @@ type vehicle struct {
 	name    string
 	journal journal
 
+	// instantMu comes before mu.
+	instantMu sync.Mutex
+
 	mu sync.Mutex
 	// address has no prefix until the vehicle is heard.
 	address protocol.Address
@@ -37,6 +40,7 @@ type vehicle struct {
 	// refusals has the tokens of the latest calls that were turned away, and lastRefusal the latest's reason.
 	refusals    []string
 	lastRefusal string
+	lastCancel  lastCancel
 	requestedAt time.Time
 	warnedAt    time.Time
 	// The next headerId of each topic.
@@ -60,6 +64,7 @@ func (v *vehicle) receiveState(prefix string, payload []byte) error {
 	v.recordChanges(v.state, s)
 	v.address = protocol.Address{Prefix: prefix, Name: v.name, Version: s.Version}
 	v.state, v.heardAt, v.outdated = s, time.Now(), ""
+	v.lastCancel.see(s, v.heardAt)
 	for _, o := range v.orders {
 		o.see(s, v.heardAt)
 	}
@@ -108,17 +113,13 @@ func (v *vehicle) isFresh() bool { return time.Since(v.heardAt) < freshFor }
 
 // requestState asks the vehicle for its state, unless that was just done. Unlike an order, this is safe to repeat.
 func (v *vehicle) requestState() {
-	s := v.link.Load().session
-	v.mu.Lock()
-	if s == nil || v.address.Prefix == "" || time.Since(v.requestedAt) < requestGap {
-		v.mu.Unlock()
-		return
-	}
-	v.requestedAt = time.Now()
-	topic, payload := v.address.Topic(protocol.InstantActionsTopic), protocol.StateRequest(v.address, v.instantHeader, v.requestedAt, v.state)
-	v.instantHeader++
-	v.mu.Unlock()
-	_ = s.Publish(topic, payload, messageExpiry) // A failure ends the session, which is logged.
+	v.sendInstant(func(now time.Time) (_ protocol.Instant, sends bool) {
+		if v.address.Prefix == "" || now.Sub(v.requestedAt) < requestGap {
+			return protocol.Instant{}, false
+		}
+		v.requestedAt = now
+		return protocol.StateRequest(v.address, v.instantHeader, now, v.state), true
+	})
 }
 
 // notify needs the lock.

@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -11,18 +13,62 @@ const housekeepingPrefix = "tessel-"
 // maxInstantActionStates is how many a vehicle of version 3 may gather. It keeps each until it is told to clear them.
 const maxInstantActionStates = 16
 
-// StateRequest returns the instant action that asks a vehicle for its state. last is its latest, or nil.
-func StateRequest(to Address, headerID uint32, now time.Time, last *State) []byte {
-	types, blocking := []string{"stateRequest"}, raw("NONE")
+// Instant is a message of instant actions that ends with a request for the vehicle's state.
+type Instant struct {
+	Payload []byte
+	// Echo is that request's id. A state that shows it proves that the vehicle has read all that went before on its topic, or never will.
+	Echo string
+}
+
+// StateRequest asks a vehicle for its state. last is its latest, or nil.
+func StateRequest(to Address, headerID uint32, now time.Time, last *State) Instant {
+	var first []object
 	if to.isVersion3() && last != nil && len(last.InstantActionStates) >= maxInstantActionStates {
-		types = []string{"clearInstantActions", "stateRequest"}
+		first = append(first, instantAction("clearInstantActions", instantID(housekeepingPrefix, headerID, now)+"-clear"))
 	}
-	var actions []object
-	for i, actionType := range types {
-		id := fmt.Sprintf("%s%x-%d", housekeepingPrefix, now.UnixMilli(), i)
-		actions = append(actions, object{"actionType": raw(actionType), "actionId": raw(id), "blockingType": blocking})
+	return instant(to, headerID, now, first)
+}
+
+// Cancel tells a vehicle whose latest state shows the order to give it up. Version 2 cannot name the order.
+func (o *Order) Cancel(to Address, headerID uint32, now time.Time, last *State) Instant {
+	cancel := instantAction("cancelOrder", instantID(o.cancelPrefix(), headerID, now))
+	if to.isVersion3() {
+		cancel["actionParameters"] = raw([]object{{"key": raw("orderId"), "value": raw(last.OrderID)}})
 	}
-	message := to.header(headerID, now)
-	message["actions"] = raw(actions)
-	return raw(message)
+	return instant(to, headerID, now, []object{cancel})
+}
+
+// cancelPrefix lets a gateway know the cancels of an earlier one.
+func (o *Order) cancelPrefix() string { return "cancel-" + o.stem + "-" }
+
+// cancels says what a state shows of the order's.
+func (o *Order) cancels(s *State) (running, done bool) {
+	for _, list := range [...][]ActionState{s.ActionStates, s.InstantActionStates} {
+		for _, a := range list {
+			if strings.HasPrefix(a.ID, "cancel-") && strings.HasPrefix(a.ID, o.cancelPrefix()) {
+				running, done = running || !a.ended(), done || a.Status == finished
+			}
+		}
+	}
+	return running, done
+}
+
+// Shows reports whether the state has one of these actions, of any status.
+func (s *State) Shows(ids []string) bool {
+	listed := func(a ActionState) bool { return slices.Contains(ids, a.ID) }
+	return slices.ContainsFunc(s.ActionStates, listed) || slices.ContainsFunc(s.InstantActionStates, listed)
+}
+
+func instantID(prefix string, headerID uint32, now time.Time) string {
+	return fmt.Sprintf("%s%x-%x", prefix, now.UnixMilli(), headerID)
+}
+
+func instantAction(actionType, id string) object {
+	return object{"actionType": raw(actionType), "actionId": raw(id), "blockingType": raw("NONE")}
+}
+
+func instant(to Address, headerID uint32, now time.Time, first []object) Instant {
+	echo, message := instantID(housekeepingPrefix, headerID, now), to.header(headerID, now)
+	message["actions"] = raw(append(first, instantAction("stateRequest", echo)))
+	return Instant{raw(message), echo}
 }

@@ -19,7 +19,7 @@ type State struct {
 	NodeStates          []struct{}    `json:"nodeStates"`
 	EdgeStates          []struct{}    `json:"edgeStates"`
 	ActionStates        []ActionState `json:"actionStates"`
-	InstantActionStates []struct{}    `json:"instantActionStates"`
+	InstantActionStates []ActionState `json:"instantActionStates"`
 	Driving             bool          `json:"driving"`
 	OperatingMode       string        `json:"operatingMode"`
 	Errors              []Error       `json:"errors"`

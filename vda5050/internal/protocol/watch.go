@@ -33,6 +33,8 @@ type Watch struct {
 	Accepted bool
 	// leftEnd says that a state of the order has shown another node than its last.
 	leftEnd bool
+	// cancelled says that one has shown a cancel of it as finished, which later ones need not.
+	cancelled bool
 }
 
 // See says what a state proves. Give it each state, in order.
@@ -45,8 +47,9 @@ func (w *Watch) See(s *State) Phase {
 	}
 	w.Accepted, w.leftEnd = true, w.leftEnd || !w.isAtEnd(s)
 	running, finishedCount, anyFailed := w.actions(s)
-	switch {
-	case s.hasWayLeft() || running:
+	cancelling, cancelled := w.cancels(s)
+	switch w.cancelled = w.cancelled || cancelled; {
+	case s.hasWayLeft() || running || cancelling:
 		return Working
 	case s.OrderUpdateID != 0: // Another sender has changed it.
 		return Unknown
@@ -57,11 +60,18 @@ func (w *Watch) See(s *State) Phase {
 		return Done
 	case s.Driving:
 		return Working
-	case anyFailed || w.reached(s) >= 0 && !w.isAtEnd(s):
+	case anyFailed || (w.cancelled || w.reached(s) >= 0) && !w.isAtEnd(s):
 		return Short
 	}
 	// A vehicle that restarts may keep the orderId, and forget how far it got.
 	return Unknown
+}
+
+// NeedsCancel reports whether a state shows the order at work, and no cancel of it under way.
+func (w *Watch) NeedsCancel(s *State) bool {
+	running, _, _ := w.actions(s)
+	cancelling, _ := w.cancels(s)
+	return w.HasID(s.OrderID) && (s.hasWayLeft() || running) && !cancelling
 }
 
 func (w *Watch) actions(s *State) (running bool, finishedCount int, anyFailed bool) {
@@ -111,6 +121,8 @@ func (w *Watch) Explain(phase Phase, s *State) string {
 	switch {
 	case !w.HasID(s.OrderID):
 		text = fmt.Sprintf("the vehicle shows order %q, and is at %q", s.OrderID, s.LastNodeID)
+	case phase == Short && w.cancelled:
+		text = fmt.Sprintf("order %s was cancelled at %q", s.OrderID, s.LastNodeID)
 	case phase == Short:
 		text = fmt.Sprintf("order %s ended at %q", s.OrderID, s.LastNodeID)
 	}

@@ -43,9 +43,11 @@ type Vehicle struct {
 	nodes    []node
 	edges    []edge
 	actions  []action
-	errors   []fields
-	mode     string
-	drives   int
+	// instant has those of the latest such message.
+	instant []action
+	errors  []fields
+	mode    string
+	drives  int
 }
 
 // New returns a vehicle at a node. Its name is MANUFACTURER/SERIAL, and its prefix ends in its major version.
@@ -64,15 +66,19 @@ func (v *Vehicle) Drives() int {
 	return v.drives
 }
 
-// Receive takes an order. It answers any other message with its state.
+// Receive takes an order or instant actions, and answers with its state.
 func (v *Vehicle) Receive(topic string, payload []byte) {
 	v.change(func() {
 		var order struct {
 			OrderID string
 			Nodes   []node
 			Edges   []edge
+			Actions []action
 		}
-		if topic != v.Topic("order") || json.Unmarshal(payload, &order) != nil || len(order.Nodes) == 0 || order.OrderID == v.orderID {
+		if json.Unmarshal(payload, &order) == nil && topic == v.Topic("instantActions") {
+			v.act(order.Actions)
+		}
+		if topic != v.Topic("order") || len(order.Nodes) == 0 || order.OrderID == v.orderID {
 			return
 		}
 		if len(v.nodes) > 0 || order.Nodes[0].ID != v.last.ID {
@@ -91,6 +97,20 @@ func (v *Vehicle) Receive(topic string, payload []byte) {
 		v.drives++
 		v.reach()
 	})
+}
+
+// act cancels whatever order the vehicle has, as one of version 2 does.
+func (v *Vehicle) act(actions []action) {
+	v.instant = actions
+	for i, a := range actions {
+		switch actions[i].Status = "FINISHED"; {
+		case a.Type != "cancelOrder":
+		case len(v.nodes) == 0:
+			actions[i].Status = "FAILED"
+		default:
+			v.endOrder()
+		}
+	}
 }
 
 // Step goes to the next node, if there is one, and sends a state.
@@ -117,13 +137,18 @@ func (v *Vehicle) reach() {
 // SetMode changes the operating mode. As a driver's taking over does, that ends the order where it is.
 func (v *Vehicle) SetMode(mode string) {
 	v.change(func() {
-		v.mode, v.nodes, v.edges = mode, nil, nil
-		for i := range v.actions {
-			if v.actions[i].Status != "FINISHED" {
-				v.actions[i].Status = "FAILED"
-			}
-		}
+		v.mode = mode
+		v.endOrder()
 	})
+}
+
+func (v *Vehicle) endOrder() {
+	v.nodes, v.edges = nil, nil
+	for i := range v.actions {
+		if v.actions[i].Status != "FINISHED" {
+			v.actions[i].Status = "FAILED"
+		}
+	}
 }
 
 // Restart forgets all but where the vehicle is.
@@ -149,9 +174,10 @@ func (v *Vehicle) change(do func()) {
 	}
 	position := fields{"x": 100 + float64(v.headerID)/7, "y": 31.5, "theta": 1.57, "mapId": "yard"}
 	if strings.HasSuffix(v.prefix, "3") {
-		position["localized"], state["version"], state["mobileRobotPosition"], state["instantActionStates"] = true, "3.0.0", position, []action{}
+		position["localized"], state["version"], state["mobileRobotPosition"], state["instantActionStates"] = true, "3.0.0", position, list(v.instant)
 		state["powerSupply"], state["safetyState"] = fields{"stateOfCharge": 80, "charging": false}, fields{"activeEmergencyStop": "NONE", "fieldViolation": false}
 	} else {
+		state["actionStates"] = append(list(v.actions), v.instant...)
 		position["positionInitialized"], state["agvPosition"] = true, position
 		state["batteryState"], state["safetyState"] = fields{"batteryCharge": 80, "charging": false}, fields{"eStop": "NONE", "fieldViolation": false}
 	}
