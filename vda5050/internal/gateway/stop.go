@@ -12,9 +12,9 @@ import (
 const (
 	// cancelGap is how long a vehicle has to show a cancel before it is sent another.
 	cancelGap = time.Second
-	// maxEchoes is how many requests for a state may be on their way at once, and still count.
+	// maxEchoes is how many instant actions may be on their way at once, and still count.
 	maxEchoes = 16
-	// muteFor is how long a cancel holds up the next order of a vehicle that has never shown a request for its state.
+	// muteFor is how long a cancel holds up the next order of a vehicle that has never shown an instant action.
 	muteFor = 10 * time.Second
 )
 

@@ -13,10 +13,10 @@ const housekeepingPrefix = "tessel-"
 // maxInstantActionStates is how many a vehicle of version 3 may gather. It keeps each until it is told to clear them.
 const maxInstantActionStates = 16
 
-// Instant is a message of instant actions that ends with a request for the vehicle's state.
+// Instant is a message of instant actions.
 type Instant struct {
 	Payload []byte
-	// Echo is that request's id. A state that shows it proves that the vehicle has read all that went before on its topic, or never will.
+	// Echo is the last one's id. A state that shows it proves that the vehicle has read all that went before on its topic, or never will.
 	Echo string
 }
 
@@ -26,16 +26,19 @@ func StateRequest(to Address, headerID uint32, now time.Time, last *State) Insta
 	if to.isVersion3() && last != nil && len(last.InstantActionStates) >= maxInstantActionStates {
 		first = append(first, instantAction("clearInstantActions", instantID(housekeepingPrefix, headerID, now)+"-clear"))
 	}
-	return instant(to, headerID, now, first)
+	echo := instantID(housekeepingPrefix, headerID, now)
+	return instant(to, headerID, now, echo, append(first, instantAction("stateRequest", echo)))
 }
 
 // Cancel tells a vehicle whose latest state shows the order to give it up. Version 2 cannot name the order.
+// It goes by itself, since the vehicles of vda-5050-lib crash on a message with another action behind it.
 func (o *Order) Cancel(to Address, headerID uint32, now time.Time, last *State) Instant {
-	cancel := instantAction("cancelOrder", instantID(o.cancelPrefix(), headerID, now))
+	id := instantID(o.cancelPrefix(), headerID, now)
+	cancel := instantAction("cancelOrder", id)
 	if to.isVersion3() {
 		cancel["actionParameters"] = raw([]object{{"key": raw("orderId"), "value": raw(last.OrderID)}})
 	}
-	return instant(to, headerID, now, []object{cancel})
+	return instant(to, headerID, now, id, []object{cancel})
 }
 
 // cancelPrefix lets a gateway know the cancels of an earlier one.
@@ -67,8 +70,8 @@ func instantAction(actionType, id string) object {
 	return object{"actionType": raw(actionType), "actionId": raw(id), "blockingType": raw("NONE")}
 }
 
-func instant(to Address, headerID uint32, now time.Time, first []object) Instant {
-	echo, message := instantID(housekeepingPrefix, headerID, now), to.header(headerID, now)
-	message["actions"] = raw(append(first, instantAction("stateRequest", echo)))
+func instant(to Address, headerID uint32, now time.Time, echo string, actions []object) Instant {
+	message := to.header(headerID, now)
+	message["actions"] = raw(actions)
 	return Instant{raw(message), echo}
 }

@@ -71,7 +71,7 @@ func TestABadOrderIsRefusedWithItsPlace(t *testing.T) {
 func TestInstantActionsAreClearedOnlyInVersion3(t *testing.T) {
 	types := func(to Address, gathered int) (list []string) {
 		var message struct{ Actions []struct{ ActionType string } }
-		require.NoError(t, json.Unmarshal(StateRequest(to, 0, noon, &State{InstantActionStates: make([]struct{}, gathered)}).Payload, &message))
+		require.NoError(t, json.Unmarshal(StateRequest(to, 0, noon, &State{InstantActionStates: make([]ActionState, gathered)}).Payload, &message))
 		for _, a := range message.Actions {
 			list = append(list, a.ActionType)
 		}
