@@ -26,7 +26,7 @@ func hosted(plan *scenario.Plan, system *outside.Client, liftTime LiftTime, link
 		s.add(payload, plan.Setup(id.Subject).State)
 	})
 	work := tessel.Action[state, blob](kind, "work", nil)
-	post, sequel, haul := definePost(kind, noted, plan), defineSequel(kind), defineHaul(kind)
+	post, sequel, haul := definePost(kind, noted, plan), defineSequel(kind), defineHaul(kind, plan.Stops)
 	tessel.CommandWithReply(kind, stepCommand, func(d *tessel.Decision, s state, c command) (blob, error) {
 		tally := s.tally
 		for _, payload := range c.payloads {
@@ -45,7 +45,7 @@ func hosted(plan *scenario.Plan, system *outside.Client, liftTime LiftTime, link
 			sequel.owe(d, liftTime.of(d, linked), c.order, owed)
 		}
 		if c.owes&withHaul != 0 {
-			haul.owe(d, c.order)
+			haul.owe(d, liftTime.of(d, linked), c.order)
 		}
 		if c.mail != nil {
 			post.send(d, c.order.Step, c.mail)
@@ -60,7 +60,14 @@ func hosted(plan *scenario.Plan, system *outside.Client, liftTime LiftTime, link
 	if plan.CanAsk {
 		crane.Check, lift.Check, halt.Check = performer(system.Check), performer(system.Check), performer(asHalt(system.Check))
 	}
-	bound, err := kind.Bind(work.With(crane), haul.With(crane), sequel.lift.With(lift), sequel.halt.With(halt))
+	hauler := crane
+	if plan.Stops {
+		hauler.Stop = func(ctx context.Context, call tessel.Call[blob]) error {
+			_, err := performer(system.Stop)(ctx, call)
+			return err
+		}
+	}
+	bound, err := kind.Bind(work.With(crane), haul.With(hauler), sequel.lift.With(lift), sequel.halt.With(halt))
 	if err != nil {
 		return tessel.Hosted{}, err
 	}

@@ -101,7 +101,7 @@ func (s *subject) checkOutcome(m *commitment) {
 		s.broke(Commitments, "a commitment is fulfilled, but its action never ran", m.fact(), found("the outside system never ran the key %q", m.key))
 	case m.state == tesselv1.CommitmentState_CANCELLED && (ran || m.action != nil && m.action.Key == m.key && m.basis == tesselv1.Basis_UNSTARTED):
 		s.broke(Commitments, "a commitment is cancelled, but its action was started", c.actionFact(m.action), m.fact())
-	case m.state == tesselv1.CommitmentState_CANCELLED && !m.cancelAsked && !m.lostItsKey():
+	case m.state == tesselv1.CommitmentState_CANCELLED && !m.cancelAsked && !m.calledOff && !m.lostItsKey():
 		s.broke(Commitments, "a commitment was given up, though nobody asked for that", m.fact(), found("its action never ran, and could have"))
 	}
 }

@@ -13,6 +13,7 @@ import (
 type commitment struct {
 	terms
 	reporting
+	stopping
 	id, key string
 	step    record.StepID
 	takes   time.Duration
@@ -59,7 +60,7 @@ func (s *subject) foldCommitments(e *tesselv1.Entry) {
 			if change.Unmet != 0 {
 				s.checkCallOff(m, change.Unmet, e)
 			}
-			if problem := cmp.Or(s.foldReporting(m, change, e), m.fold(change, e, s.journal.host)); problem != "" {
+			if problem := cmp.Or(s.foldReporting(m, change, e), s.foldStopping(m, change, e), m.fold(change, e, s.journal.host)); problem != "" {
 				s.broke(Commitments, "a commitment "+problem, m.fact(), found("at position %d it %s", e.Position, problem))
 			}
 		}
@@ -177,6 +178,7 @@ func (s *subject) concludeCommitments() {
 		s.checkOutcome(m)
 		s.checkStart(m)
 		s.checkReports(m)
+		s.checkStops(m)
 		s.noteEnding(m)
 	}
 	s.journal.commitments, s.listed, s.actions = nil, nil, nil

@@ -120,6 +120,8 @@ func (l *loader) apply(item record.Item) error {
 		return l.with(item.Subject, func(s *subject) error { s.footprint = max(s.footprint, item.PeakBytes); return nil })
 	case *record.Action:
 		return l.with(item.Step.Subject, func(s *subject) error { s.loadAction(*item); return nil })
+	case *record.Stop:
+		return l.with(item.Step.Subject, func(s *subject) error { s.loadStop(*item); return nil })
 	case *record.Report:
 		return l.with(item.Step.Subject, func(s *subject) error { s.loadReport(*item); return nil })
 	case *record.Commitment:

@@ -30,8 +30,9 @@ type subject struct {
 	glances []record.Glance
 	ousters []record.Ousted
 	actions []*record.Action
-	// reports is keyed by commitment.
+	// reports and stops are keyed by commitment.
 	reports map[string][]record.Report
+	stops   map[string][]record.Stop
 	// started has when the outside system began each step's action.
 	started map[record.StepID]record.Time
 	listed  []*tesselv1.Commitment

@@ -17,7 +17,10 @@ import (
 // patience is how long a dial may take, or a reply beyond the action's own time.
 const patience = 2 * time.Second
 
-var errClosedKey = errors.New("the outside system never saw the key, and has closed it")
+var (
+	errClosedKey = errors.New("the outside system never saw the key, and has closed it")
+	errBusy      = errors.New("the outside system is busy")
+)
 
 // Client reaches the system over one connection. Its errors are those of a tessel.Performer.
 type Client struct {
@@ -68,6 +71,11 @@ func (c *Client) Check(ctx context.Context, request Request) error {
 	return c.call(ctx, "Check", request, patience)
 }
 
+// Stop tells the system to give up a long action.
+func (c *Client) Stop(ctx context.Context, request Request) error {
+	return c.call(ctx, "Stop", request, patience)
+}
+
 // LostReply reports whether a call under a key was sent, and got no answer.
 func (c *Client) LostReply(key string) bool {
 	_, lost := c.unanswered.Load(key)
@@ -102,6 +110,8 @@ func (c *Client) call(ctx context.Context, method string, request Request, limit
 		line.drop()
 		c.unanswered.Store(request.Key, true)
 		return fmt.Errorf("no answer from the outside system: %w", call.Error)
+	case found == Busy:
+		return errBusy
 	case found == AtWork:
 		return tessel.Accepted
 	case found == Closed:

@@ -20,6 +20,8 @@ type Reporting struct {
 	API func(subject uint32) tesselv1.SubjectsClient
 	// MayForget leaves some work without any report, for a check to find.
 	MayForget bool
+	// Stops is as in a scenario's plan.
+	Stops bool
 }
 
 // ReportBy must come before the first long action.
@@ -42,6 +44,9 @@ type haul struct {
 	dice  *rand.Rand
 	// api is nil if it makes no reports.
 	api tesselv1.SubjectsClient
+	brake
+	// endless work goes on until it is stopped, or the site refuses word of it.
+	endless bool
 }
 
 func (h *haul) oneIn(n int) bool { return h.dice.IntN(n) == 0 }
@@ -51,7 +56,9 @@ func (d *desk) startHaul(request Request, order record.Order) {
 	h := &haul{desk: d, Request: request, order: order, dice: rand.New(rand.NewPCG(uint64(order.Step.Subject), uint64(order.Step.Seq)))}
 	if r := d.reporting.Load(); r != nil && (!r.MayForget || !h.oneIn(8)) {
 		h.api = r.API(order.Step.Subject)
+		h.endless = r.Stops && order.Step.CalledOff() && h.oneIn(2)
 	}
+	d.brakes.Store(request.Key, &h.brake)
 	answersLate := h.oneIn(4)
 	d.hauling.Add(1)
 	d.group.Go(func(context.Context) {
@@ -68,13 +75,16 @@ func (h *haul) play() {
 		h.report(tesselv1.ReportCommitmentRequest_FAILED, true)
 	}
 	silent, end := h.oneIn(4), time.Now().Add(h.order.Takes)
-	for syncx.Sleep(h.ctx, min(time.Until(end), record.ReportWithin/3)) && time.Now().Before(end) {
+	for syncx.Sleep(h.ctx, min(time.Until(end), record.ReportWithin/3)) && time.Now().Before(end) && !h.stopped.Load() {
 		if !silent {
 			h.report(tesselv1.ReportCommitmentRequest_WORKING, false)
 		}
 	}
+	for h.endless && !h.stopped.Load() && h.report(tesselv1.ReportCommitmentRequest_WORKING, false) {
+		syncx.Sleep(h.ctx, record.ReportWithin/3)
+	}
 	outcome, opposite := tesselv1.ReportCommitmentRequest_DONE, tesselv1.ReportCommitmentRequest_FAILED
-	if h.api != nil && h.oneIn(3) {
+	if h.api != nil && h.oneIn(3) != h.stopped.Load() { // So some finish in spite of a stop.
 		outcome, opposite = opposite, outcome // No answer to a check can say this, so those go on finding it at work.
 	} else {
 		h.hauled.Store(h.Key, true)
@@ -88,10 +98,10 @@ func (h *haul) play() {
 	h.awaitInbox()
 }
 
-// report tries until it has a final answer.
-func (h *haul) report(outcome tesselv1.ReportCommitmentRequest_Outcome, stray bool) {
+// report tries until it has a final answer, and says whether the report was taken.
+func (h *haul) report(outcome tesselv1.ReportCommitmentRequest_Outcome, stray bool) (taken bool) {
 	if h.api == nil {
-		return
+		return false
 	}
 	request := &tesselv1.ReportCommitmentRequest{Token: h.Token, Outcome: outcome}
 	if subject, id, token, _ := commitment.ParseToken(h.Token); stray {
@@ -104,10 +114,10 @@ func (h *haul) report(outcome tesselv1.ReportCommitmentRequest_Outcome, stray bo
 		_, err := h.api.ReportCommitment(h.ctx, request)
 		if item.Refused = refusal.Is(err, refusal.WrongState) || refusal.Is(err, refusal.NotFound); err == nil || item.Refused {
 			item.Answered = record.TimeOf(h.clock.Now())
-			return
+			return err == nil
 		}
 		if !syncx.Sleep(h.ctx, reportPause) {
-			return
+			return false
 		}
 	}
 }

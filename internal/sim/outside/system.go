@@ -42,6 +42,8 @@ const (
 	Closed Finding = iota
 	Ran
 	AtWork
+	// Busy leaves a stop unanswered.
+	Busy
 )
 
 // System is a running outside system.
@@ -107,6 +109,8 @@ type desk struct {
 	hauling   atomic.Int64
 	// hauled has the keys of the long actions that have succeeded.
 	hauled sync.Map
+	// brakes has those of the long actions that have begun, by their keys.
+	brakes sync.Map
 
 	mu sync.Mutex
 	// ran is false for a closed key.

@@ -56,7 +56,7 @@
 // of one reader's Reads go to one part, in order.
 //
 // The outside system: an Action for each request, on arrival and before it
-// answers, from set-up until the audit has ended, and a Report for each that it makes.
+// answers, from set-up until the audit has ended, a Report for each that it makes, and a Stop for each that it gets.
 //
 // Faults: a Fault when a hit strikes, a Lifted when it is undone, an Ousted
 // when a takeover is accepted, and a Drained when a server that was asked to

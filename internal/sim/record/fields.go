@@ -26,6 +26,7 @@ const (
 	kindFootprint
 	kindReport
 	kindMachineUse
+	kindStop
 )
 
 // blanks has one item of each kind, in order, to decode into.
@@ -33,7 +34,7 @@ func blanks() []Item {
 	return []Item{
 		&History{}, &Sent{}, &Answer{}, &Synced{}, &Read{}, &Glance{}, &Action{}, &Fault{},
 		&Lifted{}, &Placement{}, &Drained{}, &Usage{}, &Journal{}, &Commitment{}, &Audited{}, &Ousted{},
-		&Footprint{}, &Report{}, &MachineUse{},
+		&Footprint{}, &Report{}, &MachineUse{}, &Stop{},
 	}
 }
 
@@ -111,6 +112,16 @@ func (a *Action) fields(c *coder) kind {
 	number(c, &a.Epoch)
 	c.flag(&a.TurnedAway)
 	return kindAction
+}
+
+func (s *Stop) fields(c *coder) kind {
+	c.time(&s.At)
+	c.step(&s.Step)
+	c.text(&s.Key)
+	c.text(&s.Commitment)
+	number(c, &s.Released)
+	c.flag(&s.Answered)
+	return kindStop
 }
 
 func (r *Report) fields(c *coder) kind {

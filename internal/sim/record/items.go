@@ -187,6 +187,17 @@ type Report struct {
 	Stray, Refused bool
 }
 
+// Stop is a host's word to the outside system to give up a long action.
+type Stop struct {
+	At              Time
+	Step            StepID
+	Key, Commitment string
+	// Released is the position of the release that its token named.
+	Released uint64
+	// Answered is false if the system gave an error.
+	Answered bool
+}
+
 // Fault is one scenario.Hit, as it struck.
 type Fault struct {
 	// Hit is, for a scenario, the index in Plan.Hits. Faults with the same Hit are

@@ -85,6 +85,9 @@ func ParseOrder(data []byte) (Order, bool) {
 // HaltPrefix comes before the key of an action that starts offline, and so may be repeated.
 const HaltPrefix = "halt:"
 
+// CalledOff reports whether, in a scenario with stops, a step's long action has a deadline at which its subject cancels it.
+func (id StepID) CalledOff() bool { return (id.Subject+id.Seq)%3 != 0 }
+
 // Canceller is the only operator who cancels commitments.
 const Canceller = "meddler"
 

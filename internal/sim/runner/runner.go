@@ -47,7 +47,7 @@ func Run(ctx context.Context, job *Job, fleet Fleet) (outcome Outcome, err error
 	for _, site := range r.cluster.Sites {
 		site.Intercept = fleet.Intercept
 	}
-	system.ReportBy(outside.Reporting{MayForget: job.Plan.CanAsk, API: func(subject uint32) tesselv1.SubjectsClient {
+	system.ReportBy(outside.Reporting{MayForget: job.Plan.CanAsk, Stops: job.Plan.Stops, API: func(subject uint32) tesselv1.SubjectsClient {
 		return r.cluster.Sites[job.Plan.SiteOf(subject)].Client.API()
 	}})
 	if err := r.supervise(ctx, r.phases); err != nil {

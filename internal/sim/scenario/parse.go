@@ -74,9 +74,10 @@ func syntaxError(err error) *Error {
 }
 
 func parsePlan(root *yaml.Node) *Plan {
-	f := fieldsOf(root, "the scenario", "seed", "duration", "fleet", "groups", "load", "readers", "faults", "expect", "labels", "questions")
+	f := fieldsOf(root, "the scenario", "seed", "duration", "fleet", "groups", "load", "readers", "faults", "expect", "labels", "questions", "stops")
 	p := &Plan{Seed: seed(f.required("seed")), Duration: positiveTime(f.required("duration"))}
 	p.Labels, p.Questions = optional(f, "labels", false, boolean), optional(f, "questions", false, boolean)
+	p.Stops = optional(f, "stops", false, boolean)
 	p.parseFleet(f.required("fleet"))
 	groups := p.parseGroups(f.at["groups"])
 	p.assignRooms(groups)

@@ -64,6 +64,8 @@ type Fleet struct {
 	Labels bool
 	// Questions says that half of the messages are questions.
 	Questions bool
+	// Stops says that subjects cancel most of their long actions, and that the outside system takes stops.
+	Stops bool
 	// Servers and Tractors are totals. Subjects includes the tractors' own.
 	Servers, Tractors, Subjects int
 }

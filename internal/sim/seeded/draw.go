@@ -50,6 +50,9 @@ func Draw(seed uint64, allowed []Extra) *Day {
 	if a.day.asks() {
 		a.line("questions: true")
 	}
+	if a.day.has(Stops) {
+		a.line("stops: true")
+	}
 	a.yard = newYard(a)
 	a.fleet()
 	a.yard.writeGroups()

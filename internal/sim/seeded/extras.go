@@ -19,6 +19,10 @@ const (
 	Terms Extra = "terms"
 	// Long is long actions, whose reports come in every way. A day with Upgrade has none.
 	Long Extra = "long"
+	// Stops is long actions that are cancelled at any stage, by their subjects and by an operator. Some go on until they are stopped.
+	Stops Extra = "stops"
+	// Mending is lost calls, mistyped sites and poisoned messages, with an operator who mends them amid the faults. A day with Upgrade has none.
+	Mending Extra = "mending"
 	// Retiring is subjects that retire under traffic, and an operator who retires half of the others before they are audited. A day with Upgrade has neither.
 	Retiring Extra = "retiring"
 	// Labels is steps that change their subjects' labels and due times. A day with Upgrade has none.
@@ -58,10 +62,10 @@ const (
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, Terms, OldKeys, Long, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, NoOverride, Restore, Rooms, Questions, Labels}
+var Extras = []Extra{Mail, Terms, OldKeys, Long, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, NoOverride, Restore, Rooms, Questions, Labels, Stops, Mending}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, Terms: 2, OldKeys: 2, Long: 3, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, NoOverride: 2, Restore: 4, Rooms: 2, Questions: 1, Labels: 1}
+var rarity = map[Extra]int{Mail: 1, Terms: 2, OldKeys: 2, Long: 3, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, NoOverride: 2, Restore: 4, Rooms: 2, Questions: 1, Labels: 1, Stops: 4, Mending: 4}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24
@@ -112,14 +116,18 @@ func (a *author) extraLoad() {
 			everyone, a.between(3, 10), pick(a.dice, everyone, everyone, "hot"), pick(a.dice, time.Second, 5*time.Second))
 	})
 	a.times(Long, 1, func() { a.loadOfNewFormat("long: 100%, action: 1ms..4s") })
+	a.times(Stops, 1, func() { a.loadOfCommitments("long: 100%, action: 1ms..4s") })
 }
 
 // loadOfNewFormat has every step owe something that waits for an upgrade's finish.
 func (a *author) loadOfNewFormat(options string) {
-	const load = "  - {to: %s, rate: %d, size: 20B, commit: 100%%, %s}"
-	if a.day.has(Upgrade) {
-		return
+	if !a.day.has(Upgrade) {
+		a.loadOfCommitments(options)
 	}
+}
+
+func (a *author) loadOfCommitments(options string) {
+	const load = "  - {to: %s, rate: %d, size: 20B, commit: 100%%, %s}"
 	if a.line(load, "subjects", a.between(2, 6), options); len(a.yard.groups) > 0 {
 		a.line(load, "tractors, onboard: true", a.between(2, 6), options)
 	}

@@ -32,6 +32,7 @@ type fleet struct {
 	archive  *fault.Archive
 	lifts    *lifts
 	bookings *bookings
+	mishaps  *mishaps
 	machines []*machine
 	sites    []*site
 	// spoke has a channel for each topic of log lines. It offers each process as
@@ -42,7 +43,7 @@ type fleet struct {
 }
 
 func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
-	f := &fleet{day: day, plan: plan, log: log, lifts: newLifts(), bookings: newBookings(), archive: fault.NewArchive(day.Seed), network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
+	f := &fleet{day: day, plan: plan, log: log, lifts: newLifts(), bookings: newBookings(), mishaps: newMishaps(), archive: fault.NewArchive(day.Seed), network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
 	for topic := range f.spoke {
 		f.spoke[topic] = make(chan *machine)
 	}
@@ -89,6 +90,9 @@ func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	}
 	if f.day.losesHistory() {
 		cfg.Kinds = slices.Clip(append(cfg.Kinds, f.lifts.hosted))
+	}
+	if f.day.mends() {
+		cfg.Kinds = slices.Clip(append(cfg.Kinds, f.mishaps.hosted))
 	}
 	if f.day.has(OldKeys) {
 		cfg.Kinds = slices.Clip(append(cfg.Kinds, f.bookings.hosted))

@@ -69,6 +69,8 @@ type meddler struct {
 	decisions ledger
 	// errands is what went wrong with those.
 	errands error
+	// unmended is the same for the mishaps.
+	unmended error
 	// misplaced is how the rule for rooms was broken, once the day is over.
 	misplaced error
 
@@ -94,6 +96,12 @@ func (m *meddler) meddle(ctx context.Context, cluster *reach.Cluster) {
 	}
 	if m.day.has(Rooms) {
 		busy.Go(func() { m.misplaced = watchRooms(ctx, cluster.Sites[0]) })
+	}
+	if m.day.has(Stops) {
+		busy.Go(func() { m.cancelHauls(ctx) })
+	}
+	if m.day.mends() {
+		busy.Go(func() { m.unmended = m.mendMishaps(ctx) })
 	}
 	if m.day.has(OldKeys) {
 		busy.Go(func() { m.bookBerths(ctx) })

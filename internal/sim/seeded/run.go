@@ -30,7 +30,7 @@ func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err e
 	fleet.Meddle, fleet.Intercept = m.meddle, m.decisions.intercept
 	fleet.Inspect = func(ctx context.Context, cluster *reach.Cluster) {
 		endings, unrecovered = m.inspect(ctx, cluster)
-		unrecovered = errors.Join(unrecovered, demandSynced(ctx, cluster, fleet.Crews), m.demandExpiry(ctx), m.demandBookings(ctx), m.errands, day.demandLookups(ctx, cluster), m.decisions.demandLastWords(endings), m.demandReasonsForDoubt(ctx, endings), m.demandBackups(ctx, endings))
+		unrecovered = errors.Join(unrecovered, demandSynced(ctx, cluster, fleet.Crews), m.demandExpiry(ctx), m.demandBookings(ctx), m.errands, m.unmended, day.demandLookups(ctx, cluster), m.decisions.demandLastWords(endings), m.demandReasonsForDoubt(ctx, endings), m.demandBackups(ctx, endings))
 		if unrecovered == nil {
 			endings, unrecovered = m.forget(ctx, endings)
 		}
