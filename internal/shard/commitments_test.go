@@ -239,7 +239,7 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	release := longRelease()
 	release.KeySpelling, release.SentTo = 1, 2
 	for _, change := range (changes{freshKey(1), st.Doubt("c"), st.HandBack("c"), release, acceptedUntil(1), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
-		commitment.OnOutsideReport(c, new(tesselv1.OutsideReport), commitment.KnowsLongActions),
+		commitment.OnOutsideReport(c, new(tesselv1.OutsideReport), commitment.KnowsLongActions), commitment.OnStop("c", new(tesselv1.Stop)),
 		commitment.OnPrior(c, fulfilled), commitment.CallOff(c, tesselv1.Term_LATEST_START),
 		unhandled, commitment.Setback("c", "HTTP 404", nil), st.Contradict("c", cancelled, byLookup), st.Overdue("c")}) {
 		input, before := c, c.String()
