@@ -79,7 +79,7 @@ func TestConsoleFindsACommitmentWithAChosenKeyByItsID(t *testing.T) {
 	b.awaitText(card("Results"), "yard/k/lift-7")
 
 	s.run(t, "commitment", "resolve", subject, id, "fulfilled", "--reason", "seen")
-	b.awaitText(card("Results"), "give its subject too")
+	b.awaitText(card("Results"), "yard/k/lift-7", "seen")
 	b.open(s.Servers[0].API, "commitments?"+url.Values{"key": {id}, "subject": {subject}}.Encode())
 	b.awaitText(card("Results"), "yard/k/lift-7")
 }

@@ -4,7 +4,10 @@ package test
 
 import (
 	"fmt"
+	"net/http"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,7 +77,8 @@ func TestConsoleSaysWhatACraneStillHasToDoAndRulesThatItNeverStarted(t *testing.
 	b.awaitText(card("Results"), "yard/log/done")
 	act(b, chromedp.SendKeys(chromedp.CSS("main [name=destination]"), "crane-14\r"))
 	await(t, "only its unsettled work is left", func() bool { return len(b.subjectsIn("Results")) == 2 })
-	require.ElementsMatch(t, []string{"yard/log/later", "yard/log/jammed"}, b.subjectsIn("Results"))
+	require.Equal(t, []string{"yard/log/jammed", "yard/log/later"}, b.subjectsIn("Results"))
+	b.awaitText(card("Results"), "1 in doubt, 0 under way, 1 waiting")
 	b.snap("crane")
 	b.press(card("Results"), "Resolve")
 	act(b, chromedp.Click(chromedp.CSS("dialog [value=NOT_STARTED]")))
@@ -88,6 +92,51 @@ func TestConsoleSaysWhatACraneStillHasToDoAndRulesThatItNeverStarted(t *testing.
 	b.open(api, "commitments?subject=else")
 	b.awaitText(card("Results"), "yard/log/elsewhere")
 	require.Len(t, b.subjectsIn("Results"), 1)
+}
+
+func TestConsoleFindsTheLongestStuckAmongThousandsAndSortsACranesWork(t *testing.T) {
+	s, b := startSite(t), startBrowser(t)
+	require.NoError(t, s.crane.Close())
+	var oldest []string
+	for i := range 12 { // Their names come last in every shard.
+		oldest = append(oldest, fmt.Sprint("yard/log/z-", i))
+		s.append(oldest[i], fmt.Sprintf(`{"commitments":[{"target":"crane","destination":"crane-14","deadline":%q}]}`, time.Now().Add(time.Duration(20-i)*time.Hour).Format(time.RFC3339)))
+		time.Sleep(2 * time.Millisecond) // The console goes by milliseconds.
+	}
+	for i := range 30 {
+		s.append(fmt.Sprint("yard/log/a-", i), `{"commitments":[`+strings.Repeat(`{"target":"crane"},`, 99)+`{"target":"crane"}]}`)
+	}
+	b.open(s.Servers[0].API, "late?waited=0")
+	b.awaitText(card("Stuck commitments"), "The first 50 of 200+")
+	// One that is being tried just then is not waiting.
+	var places []int
+	for _, subject := range b.subjectsIn("Stuck commitments") {
+		if place := slices.Index(oldest, subject); place >= 0 {
+			places = append(places, place)
+		}
+	}
+	require.Greater(t, len(places), len(oldest)/2)
+	require.IsIncreasing(t, places)
+	require.Contains(t, oldest, b.subjectsIn("Stuck commitments")[0])
+
+	slices.Reverse(oldest)
+	b.open(s.Servers[0].API, "commitments?destination=crane-14")
+	await(t, "the earliest deadline is first", func() bool { return slices.Equal(oldest, b.subjectsIn("Results")) })
+}
+
+func TestConsoleShowsAStopAndItsAnswer(t *testing.T) {
+	_, brakes, targets := startGarageWithBrakes(t)
+	s, b := startSiteWith(t, targets), startBrowser(t)
+	const job = "yard/log/job"
+	id := s.append(job, `{"commitments":[{"target":"drive"}]}`).Commitments[0]
+	b.open(s.Servers[0].API, subjectPage(job))
+	b.awaitText("main", "accepted by the outside system")
+	s.append(job, fmt.Sprintf(`{"cancel":[%q]}`, id))
+	b.awaitText(card("What it owes"), "cancel requested", "stop unanswered", "HTTP 502")
+	brakes.answer(http.StatusUnprocessableEntity)
+	b.awaitText(card("What it owes"), "stop refused", "over the ship")
+	b.awaitText(card("What it did"), "stop unanswered", "stop refused")
+	b.snap("stop")
 }
 
 func TestConsoleShowsASubjectsRefusedAndDiscardedMessages(t *testing.T) {

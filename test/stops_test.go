@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
 // brakes is the stop_url of a garage.
@@ -41,7 +43,7 @@ func (b *brakes) hasHeard(token string) bool {
 	return slices.Contains(b.heard, token)
 }
 
-func TestATargetIsToldToStopByAServerAndByATractorWithNoLink(t *testing.T) {
+func startGarageWithBrakes(t *testing.T) (*garage, *brakes, map[string]config.Target) {
 	g, targets := startGarage(t)
 	b := &brakes{status: http.StatusBadGateway}
 	stops := httptest.NewServer(b)
@@ -49,6 +51,11 @@ func TestATargetIsToldToStopByAServerAndByATractorWithNoLink(t *testing.T) {
 	drive := targets["drive"]
 	drive.StopURL = stops.URL
 	targets["drive"] = drive
+	return g, b, targets
+}
+
+func TestATargetIsToldToStopByAServerAndByATractorWithNoLink(t *testing.T) {
+	g, b, targets := startGarageWithBrakes(t)
 	s := startSiteWith(t, targets)
 	tractor, err := s.AddTractor("t1", 0, targets)
 	require.NoError(t, err)

@@ -216,7 +216,8 @@ func (r *remote) find(ctx context.Context, site string, row rulingRow) (*tesselv
 		if err != nil {
 			return nil, err
 		}
-		if cmp.Or(row.id, c.Id) != c.Id {
+		// The outside system never had the runtime's key for a commitment with a chosen one.
+		if cmp.Or(row.id, c.Id) != c.Id || c.Promise.GetKey() != "" && subject.CommitmentIn(row.key) != "" {
 			continue
 		}
 		// A chosen key can pass from one commitment to another. The row is about one that is or was in doubt.

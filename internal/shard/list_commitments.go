@@ -276,7 +276,7 @@ func (l *commitmentPager) lookUp(id string) *commitment.Record {
 	return l.commitments.find(l.h.subject, id)
 }
 
-// addByOrigin finds the transient commitment whose id is in the key, if one was asked for.
+// addByOrigin finds the commitment whose id is in the key, if no row lists it so: it is transient, or has a chosen key.
 func (l *commitmentPager) addByOrigin() {
 	id := subject.CommitmentIn(l.q.GetKey())
 	origin := commitment.OriginOf(id)
@@ -290,7 +290,7 @@ func (l *commitmentPager) addByOrigin() {
 		l.turnTo(string(owner))
 		l.next = 0
 		row := l.lookUp(id)
-		if row == nil || row.Commitment.Promise.GetKey() != "" {
+		if row == nil {
 			return true
 		}
 		l.add(nil, row) // The first always fits.

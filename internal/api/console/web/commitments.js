@@ -3,7 +3,7 @@ import { get, list } from './api.js';
 import { badge, button, el, empty, heading, row, said, soft, table } from './dom.js';
 import { Card, field, filters, paged, tick } from './panel.js';
 import { askForRuling } from './ruling.js';
-import { link, moment, named, overdueAfter, relative, subjectLink, word } from './words.js';
+import { link, moment, named, number, overdueAfter, relative, subjectLink, word } from './words.js';
 
 const tones = { OPEN: '', IN_DOUBT: 'bad', FULFILLED: 'good', CANCELLED: '' };
 
@@ -17,6 +17,10 @@ export const acceptance = (a, when = relative) => [soft('report due ', when(a.re
 const reported = { OPEN: 'working', FULFILLED: 'done', CANCELLED: 'failed' };
 
 export const strayReport = r => [reported[r.state], soft(', by ', said(r.by)), r.reason && [': ', said(r.reason)]];
+
+const stopTones = { HEARD: '', REFUSED: 'bad', UNANSWERED: 'warn' };
+
+export const stop = ({ answer = 'UNANSWERED', by, reason }) => [badge(`stop ${word(answer)}`, stopTones[answer]), soft('sent by ', said(by)), reason && [': ', said(reason)]];
 
 export const unmet = { AFTER: 'follows one that was cancelled', LATEST_START: 'past its latest start' };
 
@@ -47,6 +51,7 @@ function standing(c) {
     c.promise?.destination && el('div', soft('to ', destinationLink(c))),
     ...terms(c.promise, timeOf(c)),
     !c.settlement && !isReported(c) && c.acceptance && el('div', acceptance(c.acceptance)),
+    c.stop && (!c.settlement || c.stop.answer) && el('div', stop(c.stop)),
     c.last_failure && el('div', badge('last try', 'warn'), said(c.last_failure)),
     c.pending_ruling && el('div', badge('ruling pending', 'warn'), word(c.pending_ruling.state), ', ', settlement(c.pending_ruling)),
     c.contradiction && el('div', badge('contradicted', 'bad'), word(c.contradiction.state), ', ', settlement(c.contradiction)),
@@ -103,7 +108,7 @@ async function search(asked, token) {
 const idForm = /^[0-9a-f]+-\d/;
 const mostScanned = 10_000;
 
-/** An id is no part of a chosen key, and has no index. So without a subject, only unsettled commitments are looked through. */
+/** An id from before version 5 is no part of a chosen key, and does not lead to its subject. So without that, only unsettled commitments are looked through. */
 async function withID({ key, ...filter }) {
   const [id, subject] = [key.trim(), filter.subject?.trim()];
   if (!idForm.test(id)) return [];
@@ -115,6 +120,35 @@ async function withID({ key, ...filter }) {
   return [];
 }
 
+const mostSorted = 1000;
+const stages = ['in doubt', 'under way', 'waiting'];
+const stageOf = c => (c.state === 'IN_DOUBT' ? 0 : c.release ? 1 : 2);
+const timeOrLast = time => Date.parse(time ?? '') || Number.MAX_SAFE_INTEGER;
+const byUrgency = (a, b) =>
+  stageOf(a) - stageOf(b) || timeOrLast(a.promise?.deadline) - timeOrLast(b.promise?.deadline) || timeOrLast(a.wait?.since) - timeOrLast(b.wait?.since);
+
+/** What one destination still has to do is little, so it is all read and sorted. A token is the number of rows before its page. */
+async function stillToDo(filter, token) {
+  const { items, next } = await list('v1/commitments', 'commitments', filter, mostSorted);
+  const from = Number(token) < items.length ? Number(token) : 0;
+  const counts = stages.map((stage, i) => `${number(items.filter(c => stageOf(c) === i).length)} ${stage}`).join(', ');
+  const summary = next ? `Only the first ${number(mostSorted)} that were found are sorted and shown: ${counts}.` : `${counts}.`;
+  return { items: { found: items.sort(byUrgency).slice(from, from + 50), summary }, next: from + 50 < items.length && String(from + 50) };
+}
+
+function stillToDoCard(filter, signal) {
+  const card = new Card('Results', ['What ', said(filter.destination), ' still has to do: in doubt, under way, and then waiting, each by deadline.']);
+  paged(card, token => stillToDo(filter, token),
+    ({ found, summary }) => (found.length ? [commitmentTable(found), el('p.more', summary)] : empty('Nothing is unsettled for it. Its name must be given whole.')), signal);
+  return card;
+}
+
+function searchCard(filter, signal) {
+  const card = new Card('Results', filter.by_deadline ? 'The most overdue first.' : 'By shard, not by time.');
+  paged(card, token => search(filter, token), found => (found.length ? commitmentTable(found) : empty('No commitment matches. A key or an id must be given whole.')), signal);
+  return card;
+}
+
 const [unsettled, anyState] = ['UNSETTLED', 'ALL'];
 
 export function commitmentsPage({ query, site, signal, go }) {
@@ -124,9 +158,8 @@ export function commitmentsPage({ query, site, signal, go }) {
   const chosen = query.states || (destination && !whose.subject && !key ? unsettled : '');
   const states = { [unsettled]: ['OPEN', 'IN_DOUBT'], [anyState]: Object.keys(tones) }[chosen] ?? chosen;
   const byDeadline = overdue && !whose.subject && !key;
-  const card = new Card('Results', byDeadline ? 'The most overdue first.' : 'By shard, not by time.');
-  paged(card, token => search({ site, ...whose, states, overdue, by_deadline: byDeadline, key, kind, action, destination }, token),
-    found => (found.length ? commitmentTable(found) : empty('No commitment matches. A key must be given whole. For an id, give its subject too.')), signal);
+  const filter = { site, ...whose, states, overdue, by_deadline: byDeadline, key, kind, action, destination };
+  const card = (destination && chosen === unsettled && !overdue && !key ? stillToDoCard : searchCard)(filter, signal);
   const option = value => el('option', { value, selected: value === (query.states ?? '') }, word(value) || 'any, or unsettled for a destination');
   return [
     heading('Commitments', 'What subjects owe the outside world, or owed.'),

@@ -1,5 +1,5 @@
 // What one journal entry holds, a line for each part.
-import { acceptance, settlement, stateBadge, strayReport, unmet } from './commitments.js';
+import { acceptance, settlement, stateBadge, stop, strayReport, unmet } from './commitments.js';
 import { badge, el, said, soft } from './dom.js';
 import { causeSort, mailContent, mailSort, plainTimers } from './questions.js';
 import { discardedMessages } from './stalled.js';
@@ -18,6 +18,7 @@ function change(c) {
   if (c.key_granted) return 'was granted its key';
   if (c.accept) return ['accepted, ', acceptance(c.accept, moment)];
   if (c.stray_report) return ['had a stray report: ', strayReport(c.stray_report)];
+  if (c.stop) return stop(c.stop);
   if (c.prior_fulfilled) return 'follows one that is now fulfilled';
   if (c.dated_unix_ms) return 'had its deadline and earliest start moved by its tractor’s time off';
   if (unmet[c.unmet]) return `called off: ${unmet[c.unmet]}`;

@@ -8,7 +8,7 @@ import { number, subjectLink } from './words.js';
 
 /** A commitment counts as stuck once it has waited so long to start. */
 export const usualWaitS = 60;
-const mostStuck = 1000;
+const mostStuck = 200;
 /** No index has those, so the search reads all that is unsettled, and rests for so many times as long as it took. */
 const restFactor = 20;
 
@@ -16,16 +16,28 @@ export const lateTable = subjects =>
   table(['Subject', 'Due', 'Labels', 'Owes'], subjects.map(s => row(`late ${s.subject}`,
     subjectLink(s.subject), dueBy(s.due), labelLinks(s, 'late') ?? soft('none'), number(s.owes_count))));
 
+const since = c => Date.parse(c.wait?.since ?? '') || 0;
+
+/** The listing goes by shard, so it is read to its end. Once enough are kept, it asks only for older ones. */
+async function longestWaiting(filter, before) {
+  let [items, next, token] = [[], false, ''];
+  do {
+    const page = await get('v1/commitments', { ...filter, waiting: true, opened_before: new Date(before).toISOString(), page_token: token });
+    items = [...items, ...(page.commitments ?? []).filter(c => since(c) <= before)].sort((a, b) => since(a) - since(b));
+    if (items.length > mostStuck) [items, next, before] = [items.slice(0, mostStuck), true, since(items[mostStuck]) + 1];
+    token = page.next_page_token;
+  } while (token);
+  return { items, next };
+}
+
 /** Returns a function that lists the commitments which have waited for some seconds, the longest first. */
 export function stuckFinder(filter, seconds) {
   let found;
   let freshUntil = 0;
   return async () => {
     if (performance.now() < freshUntil) return found;
-    const [began, before] = [performance.now(), Date.now() - seconds * 1000];
-    const { items, next } = await list('v1/commitments', 'commitments', { ...filter, waiting: true, opened_before: new Date(before).toISOString() }, mostStuck);
-    const since = c => Date.parse(c.wait?.since ?? '') || 0;
-    found = { items: items.filter(c => since(c) <= before).sort((a, b) => since(a) - since(b)), next };
+    const began = performance.now();
+    found = await longestWaiting(filter, Date.now() - seconds * 1000);
     freshUntil = performance.now() + restFactor * (performance.now() - began);
     return found;
   };
@@ -60,7 +72,7 @@ export function latePage({ query, site, signal, go }) {
     found => (found.length ? commitmentTable(found) : empty('No commitment is overdue.')), signal);
   poll(signal, stuckFinder({ site, kind }, seconds), ({ items, next }) => stuck.show(
     items.length ? commitmentTable(items.slice(0, 50)) : empty('No commitment is stuck.'),
-    (next || items.length > 50) && el('p.more', next ? `The longest of the first ${number(mostStuck)} that were found.` : `The first 50 of ${number(items.length)}.`),
+    items.length > 50 && el('p.more', `The first 50 of ${number(items.length)}${next ? '+' : ''}.`),
   ), error => stuck.fail(error));
   return [
     heading('Late or stuck', 'What should have gone on by now.'),
