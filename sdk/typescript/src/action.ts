@@ -183,8 +183,8 @@ export class Action<A> {
 
   /** @internal */
   describe() {
-    const { reportsWithinMs, repeat, onBoard, startsOffline, minCalls, maxCalls, longestCallMs, check, stop, settled, overdue } = this.options;
-    const { system, address, keyHome, remembersKeysMs } = this.options;
+    const { reportsWithinMs, repeat, onBoard, startsOffline, minCalls, maxCalls, longestCallMs } = this.options;
+    const { check, stop, settled, overdue, system, address, keyHome, remembersKeysMs } = this.options;
     return {
       ...this.#form.describe(),
       repeat,
