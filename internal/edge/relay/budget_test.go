@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -158,4 +159,12 @@ func TestAStormThatHoldsCommandsUpIsLateInstead(t *testing.T) {
 	took, most := syncTime(400*uplink.CreditBytes, func(_, out int) time.Duration { return time.Duration(1+max(0, out-4)*5) * time.Millisecond })
 	require.Greater(t, took, 2*syncAim)
 	require.LessOrEqual(t, most, 10)
+}
+
+func TestAStormEndsInTimeOnMachinesThatOftenStall(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	took, _ := syncTime(400*uplink.CreditBytes, func(int, int) time.Duration {
+		return time.Duration((5 + 50*random.ExpFloat64()) * float64(time.Millisecond))
+	})
+	require.Less(t, took, 2*syncAim)
 }

@@ -17,6 +17,8 @@ const (
 	hurriedTolerance = 20 * time.Millisecond
 	// paceWeight is the number of reviews over which the worth of a credit is averaged.
 	paceWeight = 10
+	// rough falls by one of roughSteps, and rises by roughOdds of them.
+	roughSteps, roughOdds = 50, 9
 )
 
 // pace measures how many uploads a credit is good for.
@@ -25,6 +27,18 @@ type pace struct {
 	repaid int
 	// These are means for a review.
 	uploads, credits float64
+}
+
+// followRough learns only from reviews that a storm cannot have slowed. It moves by a share, so that one stall counts for little.
+func (b *budget) followRough(latency time.Duration) {
+	if b.limit > minCredits {
+		return
+	}
+	if b.rough = max(b.rough, b.calm); latency > b.rough {
+		b.rough = min(latency, b.rough+b.rough*roughOdds/roughSteps)
+	} else {
+		b.rough -= b.rough / roughSteps
+	}
 }
 
 // onSchedule is called at each review. It returns the credit with which each tractor in line would sync in time.
