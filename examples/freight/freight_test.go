@@ -34,6 +34,11 @@ func status(site *tesseltest.Site, job string) freight.Status {
 	return tesseltest.State(site, freight.Jobs, job).Status
 }
 
+func isLate(site *tesseltest.Site) bool {
+	by, _ := site.Due(job)
+	return !by.IsZero() && !site.Now().Before(by)
+}
+
 func TestAJobMovesItsContainer(t *testing.T) {
 	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
 		dispatch(site, job)
@@ -44,7 +49,7 @@ func TestAJobMovesItsContainer(t *testing.T) {
 		haul.Complete(nil)
 		site.Advance(time.Hour)
 		require.Equal(t, []freight.Progress{{Status: freight.Accepted}, {Status: freight.Done}}, tesseltest.Events(site, freight.Progressed, job))
-		require.False(t, tesseltest.State(site, freight.Jobs, job).Late)
+		require.False(t, isLate(site))
 		require.Zero(t, tesseltest.State(site, freight.Tractors, t17))
 		require.Equal(t, "crane 14", tesseltest.Send(site, freight.Place, container, freight.Location{Place: "ship"}).Place)
 	})
@@ -99,9 +104,9 @@ func TestAnOverdueHaulIsLateAndMayStillFail(t *testing.T) {
 	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
 		dispatch(site, job)
 		site.Advance(41 * time.Minute)
-		require.False(t, tesseltest.State(site, freight.Jobs, job).Late)
+		require.False(t, isLate(site))
 		site.Advance(time.Minute)
-		require.True(t, tesseltest.State(site, freight.Jobs, job).Late)
+		require.True(t, isLate(site))
 
 		site.LastCommitment(t17).Fail("the lane is blocked")
 		require.Equal(t, freight.Progress{Status: freight.Failed, Reason: "the lane is blocked"}, tesseltest.State(site, freight.Jobs, job).Progress)
@@ -246,5 +251,32 @@ func TestAHaulThatNeverStartedIsOfferedAgainUnderANewKey(t *testing.T) {
 		require.Equal(t, "test/k/"+job+"#2", site.LastCommitment(t18).Saved().IdempotencyKey)
 		site.LastCommitment(t18).Complete(nil)
 		require.Equal(t, freight.Done, status(site, job))
+	})
+}
+
+func TestAReassignedJobStopsItsLiftAndGoesOnUnderANewKey(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		dispatch(site, job, "T-18")
+		first := site.LastCommitment(t17)
+		first.Accept()
+		tesseltest.Send(site, freight.Reassign, job, freight.Assignment{Tractor: "T-18"})
+		require.True(t, first.ToldToStop())
+		require.Zero(t, site.LastCommitment(t18).Starts(), "the first lift may yet be finished")
+
+		first.ReportFailed(freight.KeyIsClosed)
+		require.Equal(t, "test/k/"+job+"#2", site.LastCommitment(t18).Saved().IdempotencyKey)
+		site.LastCommitment(t18).Complete(nil)
+		require.Equal(t, freight.Done, status(site, job))
+	})
+}
+
+func TestAJobHearsOfATractorThatTakesItsOfferLate(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		site.Silence(t17)
+		dispatch(site, job)
+		site.Advance(time.Minute)
+		require.Equal(t, freight.Progress{Status: freight.Unassigned, Reason: "T-17 did not answer"}, tesseltest.State(site, freight.Jobs, job).Progress)
+		site.Hear(t17)
+		require.Equal(t, freight.Accepted, status(site, job))
 	})
 }

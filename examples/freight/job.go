@@ -1,6 +1,7 @@
 package freight
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -13,7 +14,6 @@ type Job struct {
 	Order
 	Progress
 	Schedule
-	Late bool `json:"late"`
 	// ClosedKeys counts the keys under which the crane has promised never to do the move.
 	ClosedKeys int `json:"closed_keys"`
 	// Takers are the tractors that have taken the move on under the present key. At most one of them is granted that key.
@@ -79,9 +79,7 @@ const (
 func (s Status) final() bool { return s == Done || s == Failed }
 
 // AnswerTime is how long a job waits for a tractor to answer its offer.
-const AnswerTime = 30 * time.Second
-
-const answerTimer = "answer"
+const AnswerTime = 10 * time.Second
 
 // Jobs is the kind "job".
 var Jobs = tessel.Define[Job]("job")
@@ -90,7 +88,6 @@ var (
 	offered = tessel.Event(Jobs, "offered", func(j *Job, o offering) {
 		j.Order, j.Schedule, j.Progress = o.Order, o.Schedule, Progress{Status: Offered}
 	})
-	ranLate       = tessel.Event(Jobs, "ran-late", func(j *Job, _ struct{}) { j.Late = true })
 	takersChanged = tessel.Event(Jobs, "takers-changed", func(j *Job, takers []string) { j.Takers = takers })
 
 	// Progressed is the event of a job's status changing after an offer.
@@ -143,9 +140,7 @@ func makeOffer(d *tessel.Decision, j Job, tractor string) {
 	offered.Record(d, offering{j.Order, j.Schedule})
 	d.Label("tractor", tractor)
 	d.Due(j.By, "offered to "+tractor)
-	offer.Tell(d, Tractors.Subject(d.Site(), tractor), Offer{j.Move, j.key(d.Subject())})
-	giveUpWaiting.Schedule(d, answerTimer, d.Now().Add(AnswerTime), struct{}{})
-	watch(d, j)
+	offer.Ask(d, Tractors.Subject(d.Site(), tractor), Offer{j.Move, j.key(d.Subject())}, AnswerTime)
 }
 
 // progress records how the job stands, and what a supervisor sees of it once it is late.
@@ -168,54 +163,60 @@ func without(tractors []string, tractor string) []string {
 	return slices.DeleteFunc(slices.Clone(tractors), func(other string) bool { return other == tractor })
 }
 
-func onNoAnswer(d *tessel.Decision, j Job, _ struct{}) error {
-	if j.Status == Offered {
-		j.progress(d, Progress{Status: Unassigned, Reason: j.Tractor + " did not answer"})
+var _ = tessel.OnAnswer(Jobs, offer, func(d *tessel.Decision, j Job, a tessel.Answer[Offer, News]) {
+	if a.Replied() {
+		hear(d, j, a.Reply)
+	} else if j.Status == Offered && a.Asked == Tractors.Subject(d.Site(), j.Tractor) {
+		j.progress(d, Progress{Status: Unassigned, Reason: cmp.Or(a.Refusal.GetReason(), j.Tractor+" did not answer")})
 		goOn(d, j)
 	}
-	return nil
-}
+})
 
-// News is a tractor's report on the move that it was offered under a key.
+// A tractor that was in a lane may take the move on after the job has stopped waiting. The key lets only one start it.
+var _ = tessel.OnLateAnswer(Jobs, offer, func(d *tessel.Decision, j Job, late tessel.LateAnswer[News]) {
+	if late.Refusal == nil {
+		hear(d, j, late.Reply)
+	}
+})
+
+// News is how a move stands with a tractor that has taken it on under a key.
 type News struct {
 	Progress
 	Tractor string `json:"tractor"`
 	Key     string `json:"key"`
-	// KeyClosed says that the tractor has had the crane close the key, or that an operator has found it unused.
+	// KeyClosed says that the crane has closed the key, or that an operator has found it unused.
 	KeyClosed bool `json:"key_closed,omitempty"`
 }
 
-func onReport(d *tessel.Decision, j Job, news News) error {
+var report = tessel.Command(Jobs, "report", func(d *tessel.Decision, j Job, news News) error {
+	hear(d, j, news)
+	return nil
+}, tessel.Internal())
+
+func hear(d *tessel.Decision, j Job, news News) {
 	switch {
-	case d.From() != Tractors.Subject(d.Site(), news.Tractor):
-		return tessel.Refuse("invalid", "only a tractor can report")
 	case j.Status.final():
 	case news.Status == Done:
 		finish(d, j, news.Progress)
 	case news.Key != j.key(d.Subject()) || j.Lookup != "":
 		// The crane turns a tractor away once the job has asked, which is no failure of the move.
 	case news.KeyClosed:
-		nextKey(d, j, news.Reason)
+		if nextKey(d, j, news.Reason); news.Tractor != j.Tractor { // It was recalled, so the one that replaced it is asked again.
+			spareIsHeard.Schedule(d, "reassigned", d.Now(), j.Assignment)
+		}
 	case news.Status == Failed:
 		finish(d, j, news.Progress)
 	default:
-		noteAnswer(d, j, news)
+		if news.Status != Accepted {
+			j.Takers = without(j.Takers, news.Tractor)
+		} else if !slices.Contains(j.Takers, news.Tractor) {
+			j.Takers = append(slices.Clone(j.Takers), news.Tractor)
+		}
+		if takersChanged.Record(d, j.Takers); news.Tractor == j.Tractor {
+			j.progress(d, news.Progress)
+		}
+		goOn(d, j)
 	}
-	return nil
-}
-
-func noteAnswer(d *tessel.Decision, j Job, news News) {
-	if news.Status != Accepted {
-		j.Takers = without(j.Takers, news.Tractor)
-	} else if !slices.Contains(j.Takers, news.Tractor) {
-		j.Takers = append(slices.Clone(j.Takers), news.Tractor)
-	}
-	takersChanged.Record(d, j.Takers)
-	if news.Tractor == j.Tractor {
-		j.progress(d, news.Progress)
-		d.CancelTimer(answerTimer)
-	}
-	goOn(d, j)
 }
 
 func finish(d *tessel.Decision, j Job, end Progress) {
@@ -226,23 +227,6 @@ func finish(d *tessel.Decision, j Job, end Progress) {
 	if j.Lookup != "" {
 		d.Cancel(j.Lookup)
 	}
-	d.CancelTimer(answerTimer)
 	d.CancelTimer(silenceTimer)
 	stopSeeking(d, j)
-}
-
-var reportLate = tessel.Command(Jobs, "report-late", func(d *tessel.Decision, _ Job, _ struct{}) error {
-	ranLate.Record(d, struct{}{})
-	return nil
-})
-
-// These lead back to themselves, so Go needs them assigned in init.
-var (
-	giveUpWaiting *tessel.CommandType[struct{}, tessel.None]
-	report        *tessel.CommandType[News, tessel.None]
-)
-
-func init() {
-	giveUpWaiting = tessel.Command(Jobs, "give-up-waiting", onNoAnswer)
-	report = tessel.Command(Jobs, "report", onReport)
 }

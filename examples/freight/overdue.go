@@ -26,8 +26,8 @@ var (
 
 func init() {
 	CheckHaul = tessel.Lookup(Jobs, "check-haul", onHaulChecked)
-	overdueAndSilent = tessel.Command(Jobs, "overdue-and-silent", onOverdueAndSilent)
-	spareIsHeard = tessel.Command(Jobs, "spare-is-heard", onSpareHeard)
+	overdueAndSilent = tessel.Command(Jobs, "overdue-and-silent", onOverdueAndSilent, tessel.Internal())
+	spareIsHeard = tessel.Command(Jobs, "spare-is-heard", onSpareHeard, tessel.Internal())
 }
 
 var (
@@ -35,9 +35,12 @@ var (
 	keyClosed     = tessel.Event(Jobs, "key-closed", func(j *Job, _ struct{}) { j.ClosedKeys, j.Takers = j.ClosedKeys+1, nil })
 )
 
-// goOn sets the timers that keep an unfinished job moving. j is as the decision leaves it.
+// goOn sets the timers that keep an unfinished job moving: for the deadline and the silence of the tractor
+// that it depends on, or else for a spare to be heard. j is as the decision leaves it.
 func goOn(d *tessel.Decision, j Job) {
-	watch(d, j)
+	if d.CancelTimer(silenceTimer); len(j.Takers) > 0 && !j.By.IsZero() {
+		overdueAndSilent.ScheduleWhenSilent(d, silenceTimer, Tractors.Subject(d.Site(), j.Takers[0]), j.CheckAt, struct{}{})
+	}
 	if !j.needsTractor() {
 		return
 	}
@@ -47,30 +50,7 @@ func goOn(d *tessel.Decision, j Job) {
 	}
 }
 
-// watch waits for the deadline, and for the silence of the tractor that the job depends on.
-func watch(d *tessel.Decision, j Job) {
-	tractor, due := j.Tractor, j.By
-	if len(j.Takers) > 0 {
-		tractor, due = j.Takers[0], j.CheckAt
-	}
-	if j.By.IsZero() || len(j.Takers) == 0 && j.Status != Offered {
-		d.CancelTimer(silenceTimer)
-	} else {
-		overdueAndSilent.ScheduleWhenSilent(d, silenceTimer, Tractors.Subject(d.Site(), tractor), due, struct{}{})
-	}
-}
-
 func onOverdueAndSilent(d *tessel.Decision, j Job, _ struct{}) error {
-	if d.Timer() == "" {
-		return tessel.Refuse("invalid", "only the job's own timer can say so")
-	}
-	if !j.Late {
-		ranLate.Record(d, struct{}{})
-	}
-	if len(j.Takers) == 0 {
-		// It may have taken the move on offline, but the key lets only one tractor start.
-		return onNoAnswer(d, j, struct{}{})
-	}
 	if j.Lookup == "" {
 		lookupChanged.Record(d, CheckHaul.AskAbout(d, Tractors.Subject(d.Site(), j.Takers[0]), j.key(d.Subject()), j.Move))
 	}
@@ -103,9 +83,6 @@ func nextKey(d *tessel.Decision, j Job, why string) {
 }
 
 func onSpareHeard(d *tessel.Decision, j Job, spare Assignment) error {
-	if d.Timer() == "" {
-		return tessel.Refuse("invalid", "only the job's own timer can say so")
-	}
 	if j.needsTractor() {
 		makeOffer(d, j, spare.Tractor)
 	}

@@ -1,6 +1,10 @@
 package freight
 
-import "github.com/tessel-freight/tessel"
+import (
+	"time"
+
+	"github.com/tessel-freight/tessel"
+)
 
 // Tractor is the state of a tractor. The zero Tractor is free.
 type Tractor struct {
@@ -26,36 +30,31 @@ var (
 
 // Haul is the action of driving a container to a crane. While one is in doubt
 // the tractor stays busy, since it may still have the container.
-var Haul = tessel.Action(Tractors, "haul", onHaulEnded).OnBoard().OnOverdue(onHaulOverdue)
+var Haul = tessel.Action(Tractors, "haul", onHaulEnded).OnBoard().ReportsWithin(10 * time.Minute).OnOverdue(onHaulOverdue)
 
-// offer is a job's message. Nobody hears a message being refused, so a busy
-// tractor answers with a message of its own.
-var offer = tessel.Command(Tractors, "offer", func(d *tessel.Decision, t Tractor, o Offer) error {
-	job, news := d.From(), News{Progress: Progress{Status: Accepted}, Tractor: d.Name(), Key: o.Key}
+// offer is a job's question. The tractor takes the move on, or refuses.
+var offer = tessel.CommandWithReply(Tractors, "offer", func(d *tessel.Decision, t Tractor, o Offer) (News, error) {
 	switch {
-	case job == "":
-		return tessel.Refuse("invalid", "only a job can offer a move")
-	case t.Job == job && t.Key == o.Key:
+	case t.Job == d.From() && t.Key == o.Key:
 	case t.Job != "":
-		news.Progress = Progress{Status: Unassigned, Reason: d.Name() + " is busy with " + t.Job}
+		return News{}, tessel.Refuse("busy", "%s is busy with %s", d.Name(), t.Job)
 	case !d.OnBoard():
-		news.Progress = Progress{Status: Unassigned, Reason: d.Name() + " is docked or out of service"}
+		return News{}, tessel.Refuse("ashore", "%s is docked or out of service", d.Name())
 	default:
 		// However many tractors take the move on under this key, only one starts it.
 		commitment := Haul.Owe(d, o.Move, tessel.Key(o.Key), tessel.Deadline(o.By), tessel.Destination(o.Crane))
-		assigned.Record(d, Tractor{Job: job, Key: o.Key, Commitment: commitment})
+		assigned.Record(d, Tractor{Job: d.From(), Key: o.Key, Commitment: commitment})
 	}
-	report.Tell(d, job, news)
-	return nil
-})
+	return News{Progress: Progress{Status: Accepted}, Tractor: d.Name(), Key: o.Key}, nil
+}, tessel.Internal())
 
-// recall takes a job back, unless the tractor has set off.
+// recall takes a job back. A crane that has accepted the lift is told to stop.
 var recall = tessel.Command(Tractors, "recall", func(d *tessel.Decision, t Tractor, _ struct{}) error {
-	if t.Job != "" && t.Job == d.From() {
+	if t.Job == d.From() {
 		d.Cancel(t.Commitment)
 	}
 	return nil
-})
+}, tessel.Internal())
 
 func onHaulEnded(d *tessel.Decision, t Tractor, haul tessel.Outcome[Move]) {
 	freed.Record(d, struct{}{})
@@ -63,7 +62,7 @@ func onHaulEnded(d *tessel.Decision, t Tractor, haul tessel.Outcome[Move]) {
 	switch {
 	case haul.Fulfilled:
 		news.Progress = Progress{Status: Done}
-	case haul.Basis == tessel.KeyClosed, haul.Basis == tessel.ByReport && haul.Reason == keyIsClosed:
+	case haul.Basis == tessel.KeyClosed, haul.Reason == KeyIsClosed && haul.Basis != tessel.ByRuling:
 		// Whoever closed the key may never have heard the crane's answer.
 		news.KeyClosed = true
 	case haul.NotStarted:
@@ -75,8 +74,7 @@ func onHaulEnded(d *tessel.Decision, t Tractor, haul tessel.Outcome[Move]) {
 	report.Tell(d, t.Job, news)
 }
 
-func onHaulOverdue(d *tessel.Decision, t Tractor, haul tessel.Owed[Move]) {
-	reportLate.Tell(d, t.Job, struct{}{})
+func onHaulOverdue(d *tessel.Decision, _ Tractor, haul tessel.Owed[Move]) {
 	if !d.OnBoard() {
 		// No server will start it, so another tractor should.
 		d.Cancel(haul.ID)
