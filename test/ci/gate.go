@@ -154,6 +154,7 @@ func scripts() []*job {
 		script("examples", "demo", 2, ports, "go run ./cmd/tessel demo"),
 		script("examples", "docs", 2, ports, ".ci/readme-examples", "docs/calling.md", "docs/reference/"),
 		script("examples", "tutorial", 2, ports, ".ci/tutorial", "docs/tutorial.md", "examples/library/"),
+		script("examples", "dispatching", 2, ports, ".ci/dispatching", "docs/dispatching.md"),
 		script("examples", "node", 2, "", ".ci/node-example", "examples/node/", "proto/"),
 		script("examples", "typescript", 2, sdk, ".ci/typescript", "sdk/", "docs/typescript.md"),
 		script("examples", "python", 2, "", ".ci/python", "sdk/python/", "docs/python.md"),
