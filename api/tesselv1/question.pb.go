@@ -217,7 +217,9 @@ type QuestionTimer struct {
 	// The subject that was asked, or else the one that asks.
 	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The timer's own subject was asked, and is to answer in a later step. Such a timer never fires.
-	Unanswered    bool `protobuf:"varint,3,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Unanswered bool `protobuf:"varint,3,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	// The question's, for that answer.
+	Trace         *Trace `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,13 @@ func (x *QuestionTimer) GetUnanswered() bool {
 		return x.Unanswered
 	}
 	return false
+}
+
+func (x *QuestionTimer) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
 }
 
 // QuestionCause says which part of a question a step handles.
@@ -410,7 +419,7 @@ var File_tessel_v1_question_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_question_proto_rawDesc = "" +
 	"\n" +
-	"\x18tessel/v1/question.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"L\n" +
+	"\x18tessel/v1/question.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/trace.proto\"L\n" +
 	"\bQuestion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x02by\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02by:\x04\xf8\xf3(\a\"\xa2\x01\n" +
@@ -418,13 +427,14 @@ const file_tessel_v1_question_proto_rawDesc = "" +
 	"\bquestion\x18\x01 \x01(\tR\bquestion\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12,\n" +
 	"\arefusal\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12.\n" +
-	"\breturned\x18\x04 \x01(\v2\x12.tessel.v1.RefusalR\breturned:\x04\xf8\xf3(\a\"_\n" +
+	"\breturned\x18\x04 \x01(\v2\x12.tessel.v1.RefusalR\breturned:\x04\xf8\xf3(\a\"\x87\x01\n" +
 	"\rQuestionTimer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x03 \x01(\bR\n" +
-	"unanswered:\x04\xf8\xf3(\a\"R\n" +
+	"unanswered\x12&\n" +
+	"\x05trace\x18\x04 \x01(\v2\x10.tessel.v1.TraceR\x05trace:\x04\xf8\xf3(\a\"R\n" +
 	"\rQuestionCause\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x04part\x18\x02 \x01(\x0e2\x17.tessel.v1.QuestionPartR\x04part:\x04\xf8\xf3(\a\"\xa0\x01\n" +
@@ -466,18 +476,20 @@ var file_tessel_v1_question_proto_goTypes = []any{
 	(*OpenQuestion)(nil),          // 5: tessel.v1.OpenQuestion
 	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
 	(*Refusal)(nil),               // 7: tessel.v1.Refusal
+	(*Trace)(nil),                 // 8: tessel.v1.Trace
 }
 var file_tessel_v1_question_proto_depIdxs = []int32{
 	6, // 0: tessel.v1.Question.by:type_name -> google.protobuf.Timestamp
 	7, // 1: tessel.v1.Answer.refusal:type_name -> tessel.v1.Refusal
 	7, // 2: tessel.v1.Answer.returned:type_name -> tessel.v1.Refusal
-	0, // 3: tessel.v1.QuestionCause.part:type_name -> tessel.v1.QuestionPart
-	6, // 4: tessel.v1.OpenQuestion.by:type_name -> google.protobuf.Timestamp
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 3: tessel.v1.QuestionTimer.trace:type_name -> tessel.v1.Trace
+	0, // 4: tessel.v1.QuestionCause.part:type_name -> tessel.v1.QuestionPart
+	6, // 5: tessel.v1.OpenQuestion.by:type_name -> google.protobuf.Timestamp
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_question_proto_init() }
@@ -487,6 +499,7 @@ func file_tessel_v1_question_proto_init() {
 	}
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_since_proto_init()
+	file_tessel_v1_trace_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

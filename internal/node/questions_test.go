@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -244,5 +245,22 @@ func TestALogAnswersAndTakesNoReturnForAnAppend(t *testing.T) {
 		log, err := c.API().Describe(t.Context(), &tesselv1.DescribeRequest{Subject: "s/log/a"})
 		require.NoError(t, err)
 		require.Equal(t, tesselv1.QuestionPart_RETURNED_ANSWER, log.Recent[len(log.Recent)-1].Entry.Cause.GetQuestion().GetPart())
+	})
+}
+
+func TestALaterAnswerHasItsQuestionsTrace(t *testing.T) {
+	withClerks(t, nil, func(t *testing.T, east, west *clerksSite) {
+		write := func(s *clerksSite, trace *tesselv1.Trace, m memo) {
+			data, _ := json.Marshal(m)
+			_, err := s.client.Send(t.Context(), &tesselv1.SendRequest{Subject: s.clerk, Command: "write", Data: data, Trace: trace})
+			require.NoError(t, err)
+		}
+		write(east, &tesselv1.Trace{Traceparent: traceparent(1)}, memo{westClerk, "later", time.Hour})
+		write(east, nil, memo{westClerk, "later, with none", time.Hour})
+		west.notes()
+		write(west, &tesselv1.Trace{Traceparent: traceparent(2)}, memo{Text: "T-17"})
+		require.Equal(t, []string{"later, with none: T-17", "later: T-17"}, east.notes())
+		recent := east.describe().Recent
+		require.Equal(t, []string{"", traceparent(1)}, []string{recent[len(recent)-2].Entry.Trace.GetTraceparent(), recent[len(recent)-1].Entry.Trace.GetTraceparent()})
 	})
 }

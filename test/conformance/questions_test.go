@@ -3,6 +3,7 @@
 package conformance
 
 import (
+	"encoding/json"
 	"slices"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +45,30 @@ func questions(r rig) {
 	r.run(script{Answer: "none"})
 	require.Equal(r, r.subject+" 0 none", heard(peer, ids[0]))
 	require.Equal(r, "handler_failed", r.try(script{Later: true}).Refusal.GetCode())
+	if r.onBoard {
+		questionsOffline(r, peer)
+	}
+}
+
+// questionsOffline has a tractor answer one question, ask another and time out on that, and then die before it has a link.
+func questionsOffline(r, peer rig) {
+	ids := peer.run(script{Ask: []later{{r.subject, hour, script{Later: true}}, {r.subject, hour, script{}}}}).Asked
+	peer.awaitNote("heard " + ids[1])
+	r.setWiFi(false)
+	data, _ := json.Marshal(script{Answer: "arrived", Ask: []later{{peer.subject, 1, script{}}}})
+	request, got := &tesselv1.SendRequest{Subject: r.subject, Command: "run", Data: data, RequestId: "offline"}, new(reply)
+	r.await("a provisional receipt", func() bool {
+		receipt, err := r.sender.Send(r.Context(), request)
+		return err == nil && json.Unmarshal(receipt.Data, got) == nil
+	})
+	r.await("the timeout on board", func() bool {
+		d, err := r.sender.API().Describe(r.Context(), &tesselv1.DescribeRequest{Subject: r.subject, Provisional: true})
+		return err == nil && d.QuestionsCount == 0
+	})
+	r.host.Kill()
+	require.NoError(r, r.host.Start())
+	r.setWiFi(true)
+	require.Equal(r, r.subject+" 0 arrived", peer.awaitNote("heard "+ids[0]+": "))
+	require.Equal(r, r.subject+" asked late", peer.awaitNote("returned "+got.Asked[0]+": "))
+	require.Equal(r, peer.subject+" 0 timeout", r.awaitNote("heard "+got.Asked[0]+": "))
 }

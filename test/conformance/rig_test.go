@@ -79,6 +79,8 @@ type rig struct {
 	// sender is the tractor's own client, if the host is one.
 	client, sender *client.Client
 	onBoard        bool
+	// setWiFi is nil unless the host is a tractor.
+	setWiFi func(bool)
 }
 
 // startRig has the subject run by a process of that command.
@@ -105,6 +107,7 @@ func startRig(t *testing.T, command string) rig {
 	case "edge":
 		tractor, err := cluster.NewTractor("t1", command, 0, func(settings *config.Tractor) { settings.Subject = r.subject })
 		require.NoError(t, err)
+		r.setWiFi = tractor.SetWiFi
 		r.host, r.sender = tractor.Process, r.dial([]string{tractor.API}, client.WithAPIToken(tractor.TokenFile))
 		require.NoError(t, r.host.Start())
 		require.NoError(t, tractor.AwaitHolding(t.Context()))

@@ -185,6 +185,9 @@ func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 	if d.step.Entry.Trace != nil {
 		d.passTraceOn(&d.out)
 	}
+	if d.view.questions.count > 0 || d.out.AnswersLater {
+		d.traceLaterAnswers(&d.out)
+	}
 	d.add(&d.out)
 	return nil, false, nil
 }

@@ -51,3 +51,32 @@ func (d *Draft) passTraceOn(out *kind.Output) {
 		open.Promise.Trace = t
 	}
 }
+
+// traceLaterAnswers keeps a question's trace for its answer, which must not take that of the step that gives it.
+// A dispatcher would otherwise hand one trace on from each job to the next. The limits are as in passTraceOn.
+func (d *Draft) traceLaterAnswers(out *kind.Output) {
+	fitting := func(t *tesselv1.Trace) *tesselv1.Trace {
+		if t == nil || d.bytes+t.SizeVT()+fieldBytes > decisionBytes/2 {
+			return nil
+		}
+		d.bytes += t.SizeVT() + fieldBytes
+		return t
+	}
+	for _, message := range out.Messages {
+		if message.Answer == nil {
+			continue
+		}
+		if kept := d.view.timers[tesselv1.UnansweredTimer(message.Answer.Question)]; kept != nil {
+			message.Trace = fitting(kept.Timer.Question.GetTrace())
+		}
+	}
+	if !out.AnswersLater || d.trace == nil {
+		return
+	}
+	_, open := d.timersAfter(out.Timers)
+	for _, timer := range out.Timers {
+		if timer.Question.GetUnanswered() && open.bytes < limits.QuestionBytes/2 {
+			timer.Question.Trace = fitting(d.trace)
+		}
+	}
+}
