@@ -280,3 +280,16 @@ func TestAJobHearsOfATractorThatTakesItsOfferLate(t *testing.T) {
 		require.Equal(t, freight.Accepted, status(site, job))
 	})
 }
+
+func TestATractorThatIsStillBusyWithTheOldKeyIsAskedAgain(t *testing.T) {
+	tesseltest.Run(t, kinds, func(t *testing.T, site *tesseltest.Site) {
+		dispatch(site, job)
+		site.LastCommitment(t17).Accept()
+		site.Silence(t18)
+		tesseltest.Send(site, freight.Reassign, job, freight.Assignment{Tractor: "T-18"})
+		site.LastCommitment(t17).ReportFailed(freight.KeyIsClosed)
+		site.Hear(t18)
+		site.LastCommitment(t18).Complete(nil)
+		require.Equal(t, freight.Done, status(site, job))
+	})
+}

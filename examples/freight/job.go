@@ -194,16 +194,19 @@ var report = tessel.Command(Jobs, "report", func(d *tessel.Decision, j Job, news
 }, tessel.Internal())
 
 func hear(d *tessel.Decision, j Job, news News) {
+	// One that has replaced a recalled tractor cannot start under that one's key. It is asked again once both are done with it.
+	own, current := news.Tractor == j.Tractor, news.Key == j.key(d.Subject())
+	if !own && current && news.KeyClosed || own && !current && !news.KeyClosed && news.Status == Unassigned {
+		spareIsHeard.Schedule(d, "reassigned", d.Now(), j.Assignment)
+	}
 	switch {
 	case j.Status.final():
 	case news.Status == Done:
 		finish(d, j, news.Progress)
-	case news.Key != j.key(d.Subject()) || j.Lookup != "":
+	case !current || j.Lookup != "":
 		// The crane turns a tractor away once the job has asked, which is no failure of the move.
 	case news.KeyClosed:
-		if nextKey(d, j, news.Reason); news.Tractor != j.Tractor { // It was recalled, so the one that replaced it is asked again.
-			spareIsHeard.Schedule(d, "reassigned", d.Now(), j.Assignment)
-		}
+		nextKey(d, j, news.Reason)
 	case news.Status == Failed:
 		finish(d, j, news.Progress)
 	default:

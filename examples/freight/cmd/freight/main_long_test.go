@@ -45,6 +45,8 @@ type crane struct {
 	keys    map[string]int // the status for a lookup
 	lifts   map[string][]string
 	scripts map[string]func(lift func() int) int
+	// stops takes the token of each lift that it is told to stop.
+	stops chan string
 }
 
 func (c *crane) handOff(w http.ResponseWriter, r *http.Request) {
@@ -82,6 +84,14 @@ func (c *crane) lookUp(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(c.keys[r.PathValue("key")])
 }
 
+func (c *crane) stop(_ http.ResponseWriter, r *http.Request) {
+	c.lookUp(httptest.NewRecorder(), r)
+	select {
+	case c.stops <- r.Header.Get("Tessel-Token"):
+	default:
+	}
+}
+
 // terminal has three servers, with default settings.
 type terminal struct {
 	*devcluster.Cluster
@@ -90,10 +100,11 @@ type terminal struct {
 }
 
 func startTerminal(t *testing.T) *terminal {
-	c := &crane{keys: map[string]int{}, lifts: map[string][]string{}, scripts: map[string]func(func() int) int{}}
+	c := &crane{keys: map[string]int{}, lifts: map[string][]string{}, scripts: map[string]func(func() int) int{}, stops: make(chan string, 1)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /lifts/{key}", c.handOff)
 	mux.HandleFunc("POST /lifts/{key}/close", c.lookUp)
+	mux.HandleFunc("POST /lifts/{key}/stop", c.stop)
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	t.Setenv(craneVariable, server.URL)
@@ -198,4 +209,32 @@ func (y *terminal) run(t *testing.T, m mishap, first, spare *devcluster.Tractor)
 	y.crane.mu.Lock()
 	defer y.crane.mu.Unlock()
 	require.Equal(t, []string{lifter}, y.crane.lifts[first.Name])
+}
+
+func TestAReassignedJobHasItsLiftStoppedAndDoneByTheOtherTractor(t *testing.T) {
+	y, accepted := startTerminal(t), make(chan struct{})
+	y.tractor(t, "first")
+	y.tractor(t, "second")
+	y.crane.mu.Lock()
+	y.crane.scripts["K-1"] = func(func() int) int {
+		close(accepted)
+		return http.StatusAccepted
+	}
+	y.crane.mu.Unlock()
+	job := freight.Jobs.Subject(devcluster.Site, "J-1")
+	_, _, err := freight.Dispatch.Send(t.Context(), y.client, job, freight.Order{Move: freight.Move{Container: "K-1", Crane: "14"}, Assignment: freight.Assignment{Tractor: "first"}})
+	require.NoError(t, err)
+	<-accepted
+	_, _, err = freight.Reassign.Send(t.Context(), y.client, job, freight.Assignment{Tractor: "second"})
+	require.NoError(t, err)
+	_, err = y.client.ReportFailed(t.Context(), <-y.crane.stops, freight.KeyIsClosed)
+	require.NoError(t, err)
+
+	require.Eventually(t, func() bool {
+		state, _, _ := freight.Jobs.Load(t.Context(), y.client, job)
+		return state.Status == freight.Done
+	}, time.Minute, 20*time.Millisecond)
+	y.crane.mu.Lock()
+	defer y.crane.mu.Unlock()
+	require.Equal(t, []string{"second"}, y.crane.lifts["K-1"])
 }
