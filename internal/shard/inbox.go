@@ -220,8 +220,13 @@ func (v *view) screenedInbox(h *head, after uint64, room page, screen *schema.Sc
 		return inbox
 	}
 	inbox.OutageMs = v.outage()
-	v.inboxRows(h, max(after, h.InboxFloor), func(_, value []byte) bool {
-		if screen != nil && screen.Newer(value) != "" {
+	from := max(after, h.InboxFloor)
+	var withheld func([]byte) bool
+	if screen != nil {
+		from, withheld = h.InboxFloor, withholding(screen)
+	}
+	v.inboxRows(h, from, func(key, value []byte) bool {
+		if withheld != nil && (withheld(value) || decodeNumber(key[len(key)-numberBytes:]) <= after) {
 			return true
 		}
 		if inbox.More = !room.fits(len(value)); !inbox.More {

@@ -44,6 +44,25 @@ func (v *view) newerThan(h *head, tractor uint32) (newer protoreflect.FullName) 
 // itemScreenFor is nil for a tractor that can read every inbox item. What it stops waits for the subject's next holder.
 func itemScreenFor(tractor *tesselv1.Host) *schema.Screen { return newerItem.Of(tractor.Version) }
 
+// withholding takes an inbox's rows from its first, and says which a screen stops. A message waits behind its sender's question or answer, to keep their order.
+func withholding(screen *schema.Screen) func(row []byte) bool {
+	var senders map[string]bool
+	return func(row []byte) bool {
+		newer := screen.Newer(row) != ""
+		if !newer && senders == nil {
+			return false
+		}
+		message := decode[tesselv1.InboxItem](row).GetMessage()
+		if IsExchanged(message) {
+			if senders == nil {
+				senders = map[string]bool{}
+			}
+			senders[message.From] = true
+		}
+		return newer || senders[message.GetFrom()]
+	}
+}
+
 // requeueScreened puts the items that an older tractor was not given at the inbox's end, since it never reads behind those that it has had.
 // No step can have taken one: they are screened until the step that begins a newer run is saved.
 func (ib *inboxStore) requeueScreened(h *head, before, now *tesselv1.Host) {
@@ -51,8 +70,9 @@ func (ib *inboxStore) requeueScreened(h *head, before, now *tesselv1.Host) {
 		return
 	}
 	var screened []*tesselv1.InboxItem
+	withheld := withholding(itemScreenFor(before))
 	ib.inboxRows(h, h.InboxFloor, func(_, value []byte) bool {
-		if itemScreenFor(before).Newer(value) != "" {
+		if withheld(value) {
 			screened = append(screened, decode[tesselv1.InboxItem](value))
 		}
 		return true

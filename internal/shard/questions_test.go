@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -146,6 +147,38 @@ func TestAQuestionWaitsWithItsSenderForAnOlderTractorAndForAFullInbox(t *testing
 		r.ok(st.Delivered(r.do(deliver()).Delivered))
 	}
 	require.Len(t, r.fronts()[0].OutboxItems, 1)
+}
+
+func TestNoMessageOvertakesAQuestionInTheInboxOfAnOlderTractor(t *testing.T) {
+	const other = "yard/job/other"
+	r := newRig(t)
+	tell := func(from, text string) {
+		r.ok(r.step(from, &entry{Messages: []*tesselv1.Message{{To: desk, Command: text}}}))
+		r.carry()
+	}
+	given := func(after uint64) (commands []string) {
+		for _, item := range r.Query(&pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: desk, InboxAfter: after}}}).GetStanding().GetInbox().GetItems() {
+			commands = append(commands, item.GetMessage().GetCommand())
+		}
+		return slices.DeleteFunc(commands, func(command string) bool { return command == "" })
+	}
+	boot := func(run uint64, version uint32) {
+		host := hostOf(run)
+		host.Version = version
+		r.ok(r.step(desk, &entry{Run: run, Begin: &tesselv1.Begin{Host: host}}))
+	}
+	r.ok(r.begin(job, runA))
+	r.ok(r.begin(other, runA))
+	tell(job, "before")
+	r.ok(r.step(job, r.asking(desk, "q")))
+	r.carry()
+	boot(firstBoot, shard.HasQuestions-1)
+	tell(other, "another's")
+	tell(job, "after")
+	require.Equal(t, []string{"before", "another's"}, given(0))
+	require.Empty(t, given(r.inbox(desk)[2].Sequence))
+	boot(secondBoot, shard.HasQuestions)
+	require.Equal(t, []string{"before", "another's", "do", "after"}, given(0))
 }
 
 func TestQuestionsAndTimersHaveLimitsApart(t *testing.T) {

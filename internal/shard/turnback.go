@@ -33,7 +33,7 @@ func delivery(from string, m *tesselv1.Message) *tesselv1.Delivery {
 	return &tesselv1.Delivery{From: from, Command: m.Command, Data: m.Data, Question: m.Question, Answer: m.Answer, Trace: m.Trace}
 }
 
-// checkExchangeable says why a question or an answer must wait with its sender. In the inbox of an older tractor, later messages would overtake it.
+// checkExchangeable says why a question or an answer must wait with its sender. In the inbox of an older tractor, nothing would say why it waits.
 func (m *Machine) checkExchangeable(h *head) *tesselv1.Refusal {
 	if holder := m.live[h.Run].GetHost(); holder.IsTractor() && holder.Version < HasQuestions {
 		return refusal.AwaitsTractor("a question", HasQuestions, holder.Name, version.Of(holder.Version))
