@@ -143,14 +143,21 @@ func TestAnOpenQuestionShowsOnBothSidesInTheCommandsAndTheConsole(t *testing.T) 
 
 // BenchmarkQuestions goes by the times in the askers' journals, from the step that asks to the step that hears.
 func BenchmarkQuestions(b *testing.B) {
-	for _, inquirers := range []int{1, 1000} {
-		b.Run(fmt.Sprint(inquirers), func(b *testing.B) {
+	for _, c := range []struct {
+		name                 string
+		inquirers, receivers int
+		pause                time.Duration
+	}{{"one", 1, 1, 0}, {"pairs", 1000, 1000, 0}, {"dispatcher", 1000, 1, time.Nanosecond}} {
+		b.Run(c.name, func(b *testing.B) {
+			inquirers := c.inquirers
 			b.Setenv(serversHostPads, "1")
-			s, chain := startSite(b), max(200, 2000/inquirers)
+			s, chain := startSite(b), max(100, 2000/inquirers)
 			cpu := s.cpu()
 			var asking sync.WaitGroup
 			for n := range inquirers {
-				asking.Go(func() { order(s, inquire, inquirer(n), inquiry{inquirer(n + inquirers), chain, time.Hour, 0}) })
+				asking.Go(func() {
+					order(s, inquire, inquirer(n), inquiry{inquirer(inquirers + n%c.receivers), chain, time.Hour, c.pause})
+				})
 			}
 			asking.Wait()
 			for n := range inquirers {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-freight/tessel"
@@ -145,6 +146,7 @@ func (a *lifting) work(ctx context.Context, lasts time.Duration) {
 		if a.vary != nil {
 			a.vary(&j)
 		}
+		a.askSome(j)
 		request, _ := a.lifts.do.Request(a.lifter(pick(a.dice, 0, a.IntN(lifters))), j, tessel.RequestID(j.Name), tessel.Queue(time.Hour))
 		if a.sent = append(a.sent, request); len(a.sent)%4 > 0 {
 			request.FirstSentUnixMs = time.Now().UnixMilli()
@@ -152,6 +154,16 @@ func (a *lifting) work(ctx context.Context, lasts time.Duration) {
 		a.send(ctx, request)
 		if a.oneIn(10) {
 			a.lifts.setAway(a.oneIn(2))
+		}
+	}
+}
+
+// askSome makes questions of half of a job's messages. It has dice of its own, as every extra does.
+func (a *lifting) askSome(j job) {
+	own := newDice(a.day.Seed, xxhash.Sum64String(j.Name))
+	for i, next := range j.Hops {
+		if a.day.asks() && next.To != "" && own.oneIn(2) {
+			j.Hops[i].Wait, j.Hops[i].Within = pick(own, 0, own.upTo(3*time.Second)), own.upTo(4*time.Second)
 		}
 	}
 }
@@ -179,7 +191,7 @@ func (a *lifting) demandIdle(ctx context.Context) error {
 		case refusal.Is(err, refusal.NotFound):
 		case err != nil:
 			return err
-		case found.InboxCount+found.UndeliveredCount > 0 || len(found.Timers) > 0 || slices.ContainsFunc(found.Owes, isOpen):
+		case found.InboxCount+found.UndeliveredCount+found.QuestionsCount > 0 || len(found.Timers) > 0 || slices.ContainsFunc(found.Owes, isOpen):
 			return fmt.Errorf("work is left waiting: %v", found)
 		}
 	}

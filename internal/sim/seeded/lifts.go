@@ -12,7 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
-// lifterKind has subjects that pass a job on by timers and messages, and at last have a crane lift it.
+// lifterKind has subjects that pass a job on by timers, messages and questions, and at last have a crane lift it.
 const lifterKind = "lifter"
 
 // job is lifted once its hops are done.
@@ -28,6 +28,33 @@ type job struct {
 type hop struct {
 	To   string
 	Wait time.Duration
+	// Within makes the message a question, whose receiver answers after Wait. The job goes on at its asker, however that ends.
+	Within time.Duration
+}
+
+// rest is a job after its next hop.
+func (j job) rest() job { return job{j.Name, j.Hops[1:], j.Key, j.Long} }
+
+// deferred is a question that waits for a timer. Its job is embedded so that a parked item names that.
+type deferred struct {
+	job
+	Question tessel.Question
+}
+
+// defineConsulting has the asker go on with each job.
+func defineConsulting(lifter *tessel.Kind[tessel.None], goOn func(*tessel.Decision, job)) (consult *tessel.CommandType[job, job]) {
+	answer := tessel.Command(lifter, "answer", func(d *tessel.Decision, _ tessel.None, later deferred) error {
+		consult.Answer(d, later.Question, later.job)
+		return nil
+	})
+	consult = tessel.CommandWithReply(lifter, "consult", func(d *tessel.Decision, _ tessel.None, j job) (job, error) {
+		if wait := j.Hops[0].Wait; wait > 0 {
+			q := d.AnswerLater()
+			answer.Schedule(d, "answer "+q.ID, d.Now().Add(wait), deferred{j, q})
+		}
+		return j, nil
+	})
+	return tessel.OnAnswer(lifter, consult, func(d *tessel.Decision, _ tessel.None, a tessel.Answer[job, job]) { goOn(d, a.Question.rest()) })
 }
 
 // lifts is that kind with its crane, which counts by job. The outside system counts by key, and work that is done again has a new one.
@@ -44,7 +71,8 @@ func newLifts() *lifts {
 	l, lifter := new(lifts), tessel.Define[tessel.None](lifterKind)
 	ended := func(*tessel.Decision, tessel.None, tessel.Outcome[job]) {}
 	lift, haul := tessel.Action(lifter, "lift", ended), tessel.Action(lifter, "haul", ended).ReportsWithin(5*time.Second)
-	l.do = tessel.Command(lifter, "do", func(d *tessel.Decision, _ tessel.None, j job) error {
+	var consult *tessel.CommandType[job, job]
+	goOn := func(d *tessel.Decision, j job) {
 		if len(j.Hops) == 0 {
 			var options []tessel.OweOption
 			if j.Key != "" {
@@ -55,11 +83,20 @@ func newLifts() *lifts {
 			} else {
 				lift.Owe(d, j, options...)
 			}
-		} else if next, rest := j.Hops[0], (job{j.Name, j.Hops[1:], j.Key, j.Long}); next.To != "" {
-			l.do.Tell(d, next.To, rest)
-		} else {
-			l.do.Schedule(d, j.Name, d.Now().Add(next.Wait), rest)
+			return
 		}
+		switch next := j.Hops[0]; {
+		case next.Within > 0:
+			consult.Ask(d, next.To, j, next.Within)
+		case next.To != "":
+			l.do.Tell(d, next.To, j.rest())
+		default:
+			l.do.Schedule(d, j.Name, d.Now().Add(next.Wait), j.rest())
+		}
+	}
+	consult = defineConsulting(lifter, goOn)
+	l.do = tessel.Command(lifter, "do", func(d *tessel.Decision, _ tessel.None, j job) error {
+		goOn(d, j)
 		return nil
 	})
 	crane := tessel.Performer[job]{System: "crane", KeyHome: tessel.EachSite, Do: l.lift}
