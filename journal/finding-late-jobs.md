@@ -47,7 +47,7 @@ Ten times the subjects made the indexed listings at most 2.5 times as slow, and 
 - **A step that sets a due time costs 2.6 to 2.8 times a plain one on the small site, and 3.7 to 4.1 times on the large.** It has not been profiled. It reads one more row, and writes up to seven.
 - **With a site out of reach, each page of `--all-sites` takes 5 s**: the server waits 3 s for it, and the Go client cuts its first tries short.
 
-The freight example has labels and due times, and has kept its timers. Each of them acts, and a due time wakes nobody.
+Labels and due times took none of the freight example's timers away. Each of those acts, and a due time wakes nobody. [Questions](questions.md) did.
 
 ## What to do first
 

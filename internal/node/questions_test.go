@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
@@ -262,5 +263,82 @@ func TestALaterAnswerHasItsQuestionsTrace(t *testing.T) {
 		require.Equal(t, []string{"later, with none: T-17", "later: T-17"}, east.notes())
 		recent := east.describe().Recent
 		require.Equal(t, []string{"", traceparent(1)}, []string{recent[len(recent)-2].Entry.Trace.GetTraceparent(), recent[len(recent)-1].Entry.Trace.GetTraceparent()})
+	})
+}
+
+func TestAnAnswerWhoseHandlerHangsEndsItsQuestionOnceItReturns(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		waiters, mended := tessel.Define[int]("waiter"), make(chan struct{})
+		heard := tessel.Event(waiters, "heard", func(times *int, _ tessel.None) { *times++ })
+		tessel.OnAnswer(waiters, clerkRead, func(d *tessel.Decision, _ int, _ tessel.Answer[string, string]) {
+			<-mended
+			heard.Record(d, tessel.None{})
+		})
+		ask := tessel.Command(waiters, "ask", func(d *tessel.Decision, _ int, _ tessel.None) error {
+			clerkRead.Ask(d, "s/clerk/a", "hello", time.Hour)
+			return nil
+		})
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = func(cfg *node.Config) { cfg.Kinds = append(cfg.Kinds, clerks.Hosted(), waiters.Hosted()) }
+		waiter := &clerksSite{Site: s, clerk: "s/waiter/a", client: s.Found().Client()}
+		_, _, err := ask.Send(t.Context(), waiter.client, waiter.clerk, tessel.None{})
+		require.NoError(t, err)
+		s.Await("the answer is parked", func(*tesselv1.SiteStatus) bool { return waiter.describe().ParkedCount == 1 })
+		require.Len(t, waiter.describe().Asked, 1)
+		close(mended)
+		s.Await("the question has ended", func(*tesselv1.SiteStatus) bool {
+			_, _ = waiter.client.API().RetryParked(t.Context(), &tesselv1.RetryParkedRequest{Subject: waiter.clerk})
+			return waiter.describe().QuestionsCount == 0
+		})
+		times, _, err := waiters.Load(t.Context(), waiter.client, waiter.clerk)
+		require.NoError(t, err)
+		require.Equal(t, 1, times)
+	})
+}
+
+func TestAReceiverWithNoRoomForAnotherQuestionRefusesItAtOnce(t *testing.T) {
+	t.Parallel()
+	desks := tessel.Define[string]("desk")
+	noted := tessel.Event(desks, "noted", func(last *string, code string) { *last = code })
+	queue := tessel.Command(desks, "queue", func(d *tessel.Decision, _ string, _ tessel.None) error {
+		d.AnswerLater()
+		return nil
+	})
+	tessel.OnAnswer(desks, queue, func(d *tessel.Decision, _ string, a tessel.Answer[tessel.None, tessel.None]) {
+		noted.Record(d, a.Refusal.GetCode())
+	})
+	// Its own questions, which no host takes, count towards the same limit.
+	nobody := tessel.OnAnswer(desks, tessel.Command(tessel.Define[int]("nobody"), "wait", func(*tessel.Decision, int, string) error { return nil }),
+		func(*tessel.Decision, string, tessel.Answer[string, tessel.None]) {})
+	ask := tessel.Command(desks, "ask", func(d *tessel.Decision, _ string, bytes int) error {
+		if bytes == 0 {
+			queue.Ask(d, "s/desk/full", tessel.None{}, time.Hour)
+		} else {
+			nobody.Ask(d, "s/nobody/a", strings.Repeat("x", bytes), time.Hour)
+		}
+		return nil
+	})
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = func(cfg *node.Config) { cfg.Kinds = append(cfg.Kinds, desks.Hosted()) }
+		c := s.Found().Client()
+		send := func(to string, bytes int) {
+			_, _, err := ask.Send(t.Context(), c, to, bytes)
+			require.NoError(t, err)
+		}
+		for range 8 {
+			send("s/desk/full", limits.QuestionBytes/8-200)
+		}
+		for range 20 {
+			send("s/desk/asker", 0)
+		}
+		time.Sleep(time.Second)
+		last, _, err := desks.Load(t.Context(), c, "s/desk/asker")
+		require.NoError(t, err)
+		require.Equal(t, "overloaded", last)
+		full := (&clerksSite{Site: s, clerk: "s/desk/full", client: c}).describe()
+		require.NotEmpty(t, full.Unanswered)
+		require.Zero(t, full.ParkedCount)
 	})
 }
