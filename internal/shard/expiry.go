@@ -177,7 +177,7 @@ func (m *Machine) saveBeginning(h *head, b *pb.Beginning, savedByUnixMS int64) {
 		m.remove(firstStateKey(h.subject))
 	}
 	if ended {
-		m.replaceLabels(h.subject, m.labelsOf(h.subject), new(pb.LabelsRow))
+		m.dropLabels(h.subject)
 	}
 	rare := h.rare()
 	rare.Snapshots = slices.DeleteFunc(rare.Snapshots, func(position uint64) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // A subject's labels and due time are in a row of their own, which only the steps that change them read. No host holds them.
@@ -30,8 +31,10 @@ func changesLabels(e *tesselv1.Entry) bool { return e.Labels != nil || e.Due != 
 func labelsKey(subject string) rowKey { return labelsTable.key().last(subject) }
 
 // labelled starts the keys that an index has under a label, which may be nil.
-func (t table) labelled(label *tesselv1.Label) rowKey {
-	return t.key().text(label.GetName()).text(label.GetValue())
+func (t table) labelled(label *tesselv1.Label) rowKey { return keyRoom().labelled(t, label) }
+
+func (k rowKey) labelled(in table, label *tesselv1.Label) rowKey {
+	return k.tag(byte(in)).text(label.GetName()).text(label.GetValue())
 }
 
 // labelsOf returns nil for a subject that has neither a label nor a due time.
@@ -55,16 +58,17 @@ func (m *Machine) checkLabels(d *draft) *tesselv1.Refusal {
 	if d.byTractor && !m.mirrors {
 		most *= 2 // One that was upgraded with no link has forgotten the earlier labels, and its steps must not be rejected for that.
 	}
-	before := m.labelsOf(d.head.subject)
-	if count := len(relabelled(before, d.entry).Labels); count > max(most, len(before.GetLabels())) {
+	before, _ := m.borrowLabels(d.head, d.entry.Position == 1)
+	if count := len(m.relabel(before, d.entry).Labels); count > max(most, len(before.GetLabels())) {
 		return refusal.New(refusal.TooLarge, "the step leaves %s with %d labels; the limit is %d", d.head.subject, count, limits.Labels)
 	}
 	return nil
 }
 
-// relabelled is a row, which may be nil, after an entry.
-func relabelled(before *pb.LabelsRow, e *tesselv1.Entry) *pb.LabelsRow {
-	after := &pb.LabelsRow{Labels: slices.Clone(before.GetLabels()), Due: cmp.Or(e.Due, before.GetDue())}
+// relabel makes a row, which may be nil, into what an entry leaves of it. The result is good until the next.
+func (c *common) relabel(before *pb.LabelsRow, e *tesselv1.Entry) *pb.LabelsRow {
+	after := &c.spare.relabelled
+	*after = pb.LabelsRow{Labels: append(after.Labels[:0], before.GetLabels()...), Due: cmp.Or(e.Due, before.GetDue())}
 	for _, label := range e.Labels {
 		i, found := slices.BinarySearchFunc(after.Labels, label.Name, func(l *tesselv1.Label, name string) int { return strings.Compare(l.Name, name) })
 		if found {
@@ -81,9 +85,12 @@ func relabelled(before *pb.LabelsRow, e *tesselv1.Entry) *pb.LabelsRow {
 }
 
 // commitLabels stores what an entry changes of them.
-func (c *common) commitLabels(subject string, e *tesselv1.Entry) {
-	before := c.labelsOf(subject)
-	c.replaceLabels(subject, before, relabelled(before, e))
+func (c *common) commitLabels(h *head, e *tesselv1.Entry) {
+	before, encoded := c.borrowLabels(h, e.Position == 1)
+	after := c.relabel(before, e)
+	c.replaceLabels(h.subject, before, encoded, after)
+	clear(after.Labels) // They would keep their batch alive.
+	after.Due = nil
 }
 
 // clearDue is for a subject that retires. It keeps its labels.
@@ -92,45 +99,61 @@ func (c *common) clearDue(subject string) {
 		return
 	}
 	if row := c.labelsOf(subject); row.GetDue() != nil {
-		c.replaceLabels(subject, row, &pb.LabelsRow{Labels: row.Labels})
+		c.replaceLabels(subject, row, pb.Encode(row), &pb.LabelsRow{Labels: row.Labels})
 	}
 }
 
-// replaceLabels writes only what differs. before may be nil.
-func (w *rowWriter) replaceLabels(subject string, before, after *pb.LabelsRow) {
-	switch empty := after.SizeVT() == 0; {
-	case before == nil && empty, before != nil && bytes.Equal(pb.Encode(before), pb.Encode(after)):
+// dropLabels also drops the due time.
+func (c *common) dropLabels(subject string) {
+	if row := c.labelsOf(subject); row != nil {
+		c.replaceLabels(subject, row, pb.Encode(row), new(pb.LabelsRow))
+	}
+}
+
+// replaceLabels writes only what differs. before may be nil, and comes with its encoding.
+func (c *common) replaceLabels(subject string, before *pb.LabelsRow, encoded []byte, after *pb.LabelsRow) {
+	value := c.encode(after)
+	switch {
+	case bytes.Equal(encoded, value):
 		return
-	case empty:
-		w.remove(labelsKey(subject))
+	case len(value) == 0:
+		c.remove(labelsKey(subject))
 	default:
-		w.write(labelsKey(subject), after)
+		c.put(labelsKey(subject), value)
 	}
-	was, is := labelIndexKeys(subject, before), labelIndexKeys(subject, after)
-	for _, key := range was {
-		if !slices.Contains(is, key) {
-			w.remove(rowKey(key))
-		}
-	}
-	for _, key := range is {
-		if !slices.Contains(was, key) {
-			w.insert(rowKey(key), nil)
-		}
+	c.indexLabels(subject, before, after, false)
+	c.indexLabels(subject, after, before, true)
+	if !c.mirrors {
+		c.labelCache.set(hashmap.OfString(subject), value) // Last, since before may point into it.
 	}
 }
 
-func labelIndexKeys(subject string, row *pb.LabelsRow) (keys []string) {
-	byDue := func(label *tesselv1.Label) {
-		if due := row.GetDue(); due != nil {
-			keys = append(keys, string(byDueTable.labelled(label).last(pagetoken.DuePlace(due.By, subject))))
+// indexLabels adds or removes the rows that the indexes have for one row, and not for another.
+func (w *rowWriter) indexLabels(subject string, row, other *pb.LabelsRow, add bool) {
+	write := func(key rowKey) {
+		if add {
+			w.insert(key, nil)
+		} else {
+			w.remove(key)
 		}
 	}
-	byDue(nil)
-	for _, label := range row.GetLabels() {
-		keys = append(keys, string(byLabelTable.labelled(label).last(subject)))
-		byDue(label)
+	due, sameDue := row.GetDue().GetBy(), false
+	if by := other.GetDue().GetBy(); due != nil && by != nil {
+		sameDue = pagetoken.DueRank(due) == pagetoken.DueRank(by)
 	}
-	return keys
+	byDue := func(label *tesselv1.Label, shared bool) {
+		if due != nil && (!shared || !sameDue) {
+			write(keyRoom().labelled(byDueTable, label).number(pagetoken.DueRank(due)).last(subject))
+		}
+	}
+	byDue(nil, true)
+	for _, label := range row.GetLabels() {
+		shared := slices.ContainsFunc(other.GetLabels(), func(l *tesselv1.Label) bool { return l.Name == label.Name && l.Value == label.Value })
+		if !shared {
+			write(keyRoom().labelled(byLabelTable, label).last(subject))
+		}
+		byDue(label, shared)
+	}
 }
 
 // checkNotDue keeps a subject that waits for something from being retired as idle.

@@ -114,6 +114,11 @@ func Scanned(key []byte) bool {
 	}
 }
 
+// DeletesOnlyStoredRows reports whether a table's new rows are all inserted, and its deletions all of rows that it has.
+func DeletesOnlyStoredRows(letter byte) bool {
+	return table(letter) == byLabelTable || table(letter) == byDueTable
+}
+
 // SubjectOf names the subject whose own row has this key, if it is one. Such a row is
 // never deleted, reads the same empty as absent, and is wanted together with the journal's head.
 func SubjectOf(key []byte) (subject []byte, ok bool) { return key[1:], table(key[0]) == subjectTable }

@@ -134,6 +134,8 @@ type common struct {
 	// restored is nil unless the shard's site comes from a backup.
 	restored  *pb.Restoration
 	deferrers []deferrer
+
+	labelCache labelCache
 }
 
 // Machine applies one shard's log. It is not safe for concurrent use.
@@ -338,8 +340,9 @@ func (m *Machine) trim(cacheBytes int) {
 	laneBytes := laneRoom(cacheBytes)
 	m.lanes.trim(laneBytes)
 	m.timerCache.trim(cacheBytes / 4)
+	m.labelCache.trim(cacheBytes / 4)
 	recentWriter{&m.rowWriter}.trim(cacheBytes / 8)
-	m.heads.cached.trim(cacheBytes - laneBytes - m.commitments.open.bytes - m.timerCache.bytes)
+	m.heads.cached.trim(cacheBytes - laneBytes - m.commitments.open.bytes - m.timerCache.bytes - m.labelCache.bytes)
 }
 
 // applyCommand, like the rules that it calls, returns nil if it has neither an objection nor anything to add.

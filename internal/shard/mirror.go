@@ -44,7 +44,7 @@ func NewMirror(subject string, image *pb.Image, format uint32) *Mirror {
 	r := &Mirror{m: m, h: h}
 	r.add(image.Commitments, image.Timers)
 	if image.Labels != nil {
-		m.replaceLabels(subject, nil, image.Labels)
+		m.replaceLabels(subject, nil, nil, image.Labels)
 	}
 	return r
 }

@@ -29,6 +29,8 @@ type spares struct {
 	unkept        inplace.Unkept
 	receiver      receiver
 	block         openBlock
+	labels        inplace.Labels
+	relabelled    pb.LabelsRow
 }
 
 // sparePool lets all shards use the few that are in the processor's cache.

@@ -251,7 +251,7 @@ func (m *Machine) commit(d *draft, link Link) {
 		m.noteForms(h.subject, entry)
 	}
 	if changesLabels(entry) {
-		m.commitLabels(h.subject, entry)
+		m.commitLabels(h, entry)
 	}
 	if d.onlyRecords {
 		m.heads.keep(h)

@@ -170,6 +170,9 @@ func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *inplace.Entry
 	if e := s.entry; e.Takes != 0 || e.Messages != nil || e.Timers != nil {
 		m.expectRecent(s)
 	}
+	if changesLabels(s.entry) {
+		m.labelCache.held.rows.Expect(s.print)
+	}
 	if changes := s.entry.Commitments; len(changes) > 0 {
 		if step.Granted != "" || changes[0].GetOpen().GetKey() != "" {
 			m.outboxes.claims.bySubject.Expect(s.print)

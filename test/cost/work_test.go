@@ -41,6 +41,7 @@ var serial atomic.Int64
 
 var works = []work{
 	{name: "step", piece: func(s *site, n int) { s.append(n) }},
+	{name: "step-due", piece: func(s *site, n int) { s.appendDue(n) }},
 	{name: "commitment", piece: func(s *site, n int) { s.append(n, &tesselv1.Call{Target: "quick"}) }},
 	{name: "commitment-uneven", piece: func(s *site, n int) { s.append(n, &tesselv1.Call{Target: "uneven"}) }},
 	{name: "commitment-http", piece: func(s *site, n int) { s.append(n, &tesselv1.Call{Target: "crane"}) }},
@@ -89,6 +90,17 @@ func (s *site) append(n int, calls ...*tesselv1.Call) {
 	if err != nil || len(receipt.Settlements) != len(calls) || calls != nil && receipt.Settlements[0].State != tesselv1.CommitmentState_FULFILLED {
 		assert.Fail(s.T, "the work was not done", "%v, %v", receipt, err)
 	}
+}
+
+// appendDue moves the due time of a subject that has two labels.
+func (s *site) appendDue(n int) {
+	command := &tesselv1.Append{
+		Events: []*tesselv1.Event{{Type: "moved", Data: make([]byte, 200)}},
+		Labels: map[string]string{"state": "waiting", "vessel": "aurora"},
+		Due:    &tesselv1.Due{By: timestamppb.New(time.Now().Add(time.Duration(serial.Add(1)) * time.Second))},
+	}
+	_, err := s.client.Send(context.Background(), &tesselv1.SendRequest{Subject: fmt.Sprint("yard/log/", n), Command: "append.proto", Data: pb.Encode(command)})
+	assert.NoError(s.T, err)
 }
 
 const (

@@ -105,6 +105,8 @@ func TestMailDecodesInPlaceAsItWouldAfresh(t *testing.T) {
 		*command = pb.Command{}
 		return command, mail.Decode(command, encoded)
 	}
+	labels := new(Labels)
+	asLabels := func(encoded []byte) (codec, error) { return labels.Decode(encoded) }
 	asItem := func(encoded []byte) (codec, error) { return item.Decode(encoded) }
 	for _, c := range []struct {
 		codec
@@ -112,6 +114,7 @@ func TestMailDecodesInPlaceAsItWouldAfresh(t *testing.T) {
 	}{
 		{&pb.Command{Command: &pb.Command_Deliver{Deliver: front}}, asCommand},
 		{&pb.Command{Command: &pb.Command_Delivered{Delivered: receipt}}, asCommand},
+		{&pb.LabelsRow{Labels: []*tesselv1.Label{{Name: "a", Value: "b"}, {Name: "c", Value: "d"}}, Due: &tesselv1.Due{By: &timestamppb.Timestamp{Seconds: 2e9}, Reason: "r"}}, asLabels},
 		{&tesselv1.InboxItem{Sequence: 4, EchoMs: 9, Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{From: "s/k/1", Data: []byte("x")}}}, asItem},
 		{&tesselv1.InboxItem{Sequence: 4, Item: &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: "t", SetAt: 2}}}, asItem},
 	} {

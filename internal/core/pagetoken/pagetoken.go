@@ -31,8 +31,11 @@ const dueBytes = 8
 
 // DuePlace is a subject's place in a listing by due times. Stored keys have it too.
 func DuePlace(due *timestamppb.Timestamp, id string) string {
-	return string(binary.BigEndian.AppendUint64(nil, uint64(due.AsTime().UnixMilli())^1<<63)) + id
+	return string(binary.BigEndian.AppendUint64(nil, DueRank(due))) + id
 }
+
+// DueRank is the number that such a place begins with.
+func DueRank(due *timestamppb.Timestamp) uint64 { return uint64(due.AsTime().UnixMilli()) ^ 1<<63 }
 
 // Token is the token of the page that follows a place.
 func Token(last string) string { return base64.RawURLEncoding.EncodeToString([]byte(last)) }

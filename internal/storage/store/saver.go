@@ -195,6 +195,11 @@ func (w *saver) rows(table *memtable.Table) (err error) {
 			w.growth[row.Key[0]]++
 			continue
 		}
+		if shard.DeletesOnlyStoredRows(row.Key[0]) {
+			w.draft.delete(w.key)
+			w.growth[row.Key[0]]--
+			continue
+		}
 		if row.Key[0] != letter {
 			letter = row.Key[0]
 			stored.SeekGE(w.key)
