@@ -8,6 +8,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
+	"github.com/tessel-freight/tessel/internal/shard/damage"
+	"github.com/tessel-freight/tessel/internal/shard/rowcache"
 )
 
 const (
@@ -51,13 +53,13 @@ func (r *heldRecord) bytes() int {
 
 // in returns a record that is good until the table's next recycle.
 func (r *heldRecord) in(p *recordParts) *commitment.Record {
-	checkCached(r.flat, r.sum)
+	damage.Check(r.flat, r.sum)
 	return p.unflatten(r.flat)
 }
 
 // clone returns a record that is its caller's own.
 func (r *heldRecord) clone() *commitment.Record {
-	checkCached(r.flat, r.sum)
+	damage.Check(r.flat, r.sum)
 	return new(recordParts).unflatten(slices.Clone(r.flat))
 }
 
@@ -179,7 +181,7 @@ func (t *openCommitments) replace(old *heldRecord, name heldName, record *commit
 	if flat == nil {
 		return false
 	}
-	r.flat, r.heldName, r.ordinal, r.sum, r.set, r.unwritten = flat, name, record.Ordinal, cachedSum(flat), t.now, unwritten
+	r.flat, r.heldName, r.ordinal, r.sum, r.set, r.unwritten = flat, name, record.Ordinal, damage.Sum(flat), t.now, unwritten
 	if t.bytes += r.bytes(); unwritten {
 		*t.unwritten.Add(name.id) = r
 		t.unwrittenBytes += r.bytes()
@@ -286,7 +288,7 @@ func (t *openCommitments) stalest(among *hashmap.Map[*heldRecord]) (stalest *hel
 		if stalest == nil || t.now-(*r).set >= t.now-stalest.set {
 			stalest = *r
 		}
-		if seen++; seen == evictionSample {
+		if seen++; seen == rowcache.EvictionSample {
 			break
 		}
 	}

@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/tessel-freight/tessel/internal/platform/hashmap"
+import (
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/shard/rowcache"
+)
 
 // StoredValue is a stored row without its sum.
 func StoredValue(key string, row []byte) []byte {
@@ -15,9 +18,9 @@ func Summed(key, value []byte) []byte { return appendSummed(nil, hashed(key, val
 func (m *Machine) SpoilCache(which string) {
 	switch which {
 	case "heads":
-		spoil(&m.heads.cached.cache, func(t *tip) { t.row.bytes[1] ^= 2 })
+		spoil(&m.heads.cached.Cache, func(t *tip) { t.row.bytes[1] ^= 2 })
 	case "lanes":
-		spoil(&m.lanes.cache, func(l *lane) { l.sequence ^= 1 })
+		spoil(&m.lanes.Cache, func(l *lane) { l.sequence ^= 1 })
 	case "timers":
 		spoil(&m.timerCache.held, func(rows *[]timerRow) { (*rows)[0].value[4] ^= 1 })
 	case "recent":
@@ -33,8 +36,8 @@ func (m *Machine) SpoilCache(which string) {
 	}
 }
 
-func spoil[V any](c *cache[V], change func(*V)) {
-	for _, kept := range c.rows.From(hashmap.Print{}) {
-		change(&kept.row)
+func spoil[V any](c *rowcache.Cache[V], change func(*V)) {
+	for row := range c.All {
+		change(row)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/inplace"
+	"github.com/tessel-freight/tessel/internal/shard/damage"
 )
 
 // flatCommitment is an unsettled commitment as a machine holds it: bytes without pointers, which never leave the process.
@@ -115,7 +116,7 @@ func (p *recordParts) unflatten(f flatCommitment) *commitment.Record {
 	}
 	var err error
 	if c.Promise, err = p.promise.Decode(rest); err != nil {
-		damaged("a held promise: %v", err)
+		damage.Found("a held promise: %v", err)
 	}
 	return r
 }
@@ -126,7 +127,7 @@ func (p *recordParts) decode(row []byte) *commitment.Record {
 	p.record.Commitment, p.commitment.Release = &p.commitment, &p.release
 	p.commitment.Promise, _ = p.promise.Decode(nil)
 	if err := p.record.UnmarshalVTUnsafe(row); err != nil {
-		damaged("a commitment's row: %v", err)
+		damage.Found("a commitment's row: %v", err)
 	}
 	if p.release.SizeVT() == 0 {
 		p.commitment.Release = nil

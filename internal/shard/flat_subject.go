@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard/damage"
 )
 
 // subjectNumbers has the fields of a pb.SubjectRow that usual steps read or change. Each of its numbers is a word, in the order of flatFields.
@@ -65,7 +66,7 @@ func (s *flatSubject) rare() *pb.SubjectRow {
 	if !s.decoded {
 		s.rest, s.decoded = pb.SubjectRow{}, true
 		if err := s.rest.UnmarshalVT(s.tail); err != nil {
-			damaged("a subject's row: %v", err)
+			damage.Found("a subject's row: %v", err)
 		}
 	}
 	return &s.rest
@@ -88,7 +89,7 @@ func (s *flatSubject) parse(row []byte) {
 			at = s.parseField(row, at)
 		}
 		if at > len(row) {
-			damaged("a subject's row is malformed")
+			damage.Found("a subject's row is malformed")
 		}
 	}
 	s.flagsInTail = s.subjectFlags
@@ -207,5 +208,5 @@ func (s *flatSubject) encodeTail() {
 	rare.Retired, rare.Retiring, rare.AwaitsHost, s.flagsInTail = s.Retired, s.Retiring, s.AwaitsHost, s.subjectFlags
 	s.tail = append(s.tail[:0], make([]byte, rare.SizeVT())...)
 	_, err := rare.MarshalToSizedBufferVT(s.tail)
-	must(err)
+	damage.Must(err)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard/damage"
 )
 
 // setAtRandom gives a field a value other than zero. It goes by the schema, so it covers the fields that are added later.
@@ -81,7 +82,7 @@ func TestAFlatSubjectNoticesARowThatIsCutShort(t *testing.T) {
 	for _, row := range []*pb.SubjectRow{{Epoch: 1 << 20}, {Run: 1}, {PinnedTo: "host"}, {MarkedAt: 1}} {
 		for encoded := pb.Encode(row); len(encoded) > 1; {
 			encoded = encoded[:len(encoded)-1]
-			require.ErrorIs(t, guard(func() { new(flatSubject).parse(encoded) }), ErrDamaged)
+			require.ErrorIs(t, damage.Guard(func() { new(flatSubject).parse(encoded) }), damage.ErrDamaged)
 		}
 	}
 }

@@ -60,7 +60,7 @@ func (v *view) readHead(h *head) {
 func (v *view) subjectRow(subject string) *head {
 	h := newHead(subject)
 	if v.heads != nil {
-		if cached := v.heads.cached.get(hashmap.OfString(subject)); cached != nil {
+		if cached := v.heads.cached.Get(hashmap.OfString(subject)); cached != nil {
 			h.parse(cached.row.bytes[:cached.row.size])
 			return h
 		}
@@ -89,7 +89,7 @@ func (c *common) save(h *head) {
 	}
 	h.row.set(row)
 	if c.defers() && h.row.fits() {
-		unwritten, first := c.heads.cached.change(h.print, h.subject, &h.tip)
+		unwritten, first := c.heads.cached.Change(h.print, h.subject, &h.tip)
 		if unwritten.now = change.now; first {
 			unwritten.written = change.written
 		}

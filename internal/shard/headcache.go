@@ -6,6 +6,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/shard/rowcache"
 )
 
 // tip is what a cache keeps of a head.
@@ -40,7 +41,7 @@ type relisting struct{ written, now listing }
 
 // heads gives a machine's commands their heads. A nil one caches nothing.
 type heads struct {
-	cached deferring[tip, relisting]
+	cached rowcache.Deferring[tip, relisting]
 	out    *rowWriter
 	// A command has one copy of each head. Most need only the first, whose memory is reused.
 	first      head
@@ -52,23 +53,23 @@ type heads struct {
 
 func newHeads(out *rowWriter) *heads {
 	hs := &heads{out: out}
-	hs.cached.write = func(subject string, t *tip, r *relisting) { out.writeHead(subject, t.row.bytes[:t.row.size], *r) }
+	hs.cached.Write = func(subject string, t *tip, r *relisting) { out.writeHead(subject, t.row.bytes[:t.row.size], *r) }
 	return hs
 }
 
-func (hs *heads) unwritten() bool { return hs.cached.unwritten() }
+func (hs *heads) unwritten() bool { return hs.cached.Unwritten() }
 
 func (hs *heads) writeBack(scope Scope) {
-	hs.cached.writeNamed(scope.All, scope.Subject)
+	hs.cached.WriteNamed(scope.All, scope.Subject)
 	if !scope.Pending {
 		return
 	}
-	for i := range hs.cached.changes {
-		if c := &hs.cached.changes[i]; c.rest.written != c.rest.now && c.key != (hashmap.Print{}) {
-			hs.out.relist(hs.cached.lendText(c.name), c.rest)
-			c.rest.written = c.rest.now
+	hs.cached.EachChange(func(subject string, r *relisting) {
+		if r.written != r.now {
+			hs.out.relist(subject, *r)
+			r.written = r.now
 		}
-	}
+	})
 }
 
 // namesBytes is the size of one allocation for many subjects' names.
@@ -95,7 +96,7 @@ func (hs *heads) recall(subject string, key hashmap.Print) *head {
 	case hs.others[key] != nil:
 		return hs.others[key]
 	}
-	cached := hs.cached.get(key)
+	cached := hs.cached.Get(key)
 	if cached == nil {
 		return nil
 	}
@@ -135,8 +136,8 @@ func (hs *heads) keep(h *head) {
 	switch {
 	case hs == nil:
 	case h.row.fits():
-		hs.cached.set(h.print, h.tip)
+		hs.cached.Set(h.print, h.tip)
 	default:
-		hs.cached.evict(h.print)
+		hs.cached.Evict(h.print)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/shard/rowcache"
 )
 
 // laneNameAt is where a lane's name starts in its key.
@@ -16,14 +17,14 @@ type lane struct{ sequence, generation uint64 }
 
 // laneRequest is the rest of that row.
 type laneRequest struct {
-	subject          textSpan
+	subject          rowcache.TextSpan
 	digest, position uint64
 	contested        bool
 }
 
 // lanes makes every write of a lane's row.
 type lanes struct {
-	deferring[lane, laneRequest]
+	rowcache.Deferring[lane, laneRequest]
 	row pb.RequestRow
 	// present is the lane of the last step in this batch, which spares that step more hashes.
 	present laneName
@@ -43,20 +44,22 @@ func (ls *lanes) printOf(name string) hashmap.Print {
 
 func newLanes(out *rowWriter) *lanes {
 	ls := new(lanes)
-	ls.write = func(name string, l *lane, r *laneRequest) {
-		ls.row = pb.RequestRow{Subject: ls.lendText(r.subject), Sequence: l.sequence, Digest: r.digest, Position: r.position, Contested: r.contested}
+	ls.Write = func(name string, l *lane, r *laneRequest) {
+		ls.row = pb.RequestRow{Subject: ls.LendText(r.subject), Sequence: l.sequence, Digest: r.digest, Position: r.position, Contested: r.contested}
 		out.write(requestTable.key().request(l.generation, "", 0, name), &ls.row)
 	}
 	return ls
 }
 
-func (ls *lanes) writeBack(scope Scope) { ls.writeNamed(scope.All, scope.Lane) }
+func (ls *lanes) unwritten() bool { return ls.Unwritten() }
+
+func (ls *lanes) writeBack(scope Scope) { ls.WriteNamed(scope.All, scope.Lane) }
 
 // laneRow is recall for a lane.
 func (v *view) laneRow(name string) (*pb.RequestRow, uint64) {
 	if v.lanes != nil {
-		if l, r := v.lanes.changed(hashmap.OfString(name)); l != nil {
-			return &pb.RequestRow{Subject: strings.Clone(v.lanes.lendText(r.subject)), Sequence: l.sequence, Digest: r.digest, Position: r.position, Contested: r.contested}, l.generation
+		if l, r := v.lanes.Changed(hashmap.OfString(name)); l != nil {
+			return &pb.RequestRow{Subject: strings.Clone(v.lanes.LendText(r.subject)), Sequence: l.sequence, Digest: r.digest, Position: r.position, Contested: r.contested}, l.generation
 		}
 	}
 	return v.recall("", 0, name)
@@ -69,10 +72,10 @@ func (v *view) newest(name string) uint64 {
 		return row.GetSequence()
 	}
 	key := v.lanes.printOf(name)
-	switch cached := v.lanes.get(key); {
+	switch cached := v.lanes.Get(key); {
 	case cached == nil:
 		row, generation := v.laneRow(name)
-		v.lanes.set(key, lane{row.GetSequence(), generation})
+		v.lanes.Set(key, lane{row.GetSequence(), generation})
 		return row.GetSequence()
 	case cached.generation+1 < generation(v.clock):
 		return 0
@@ -84,10 +87,10 @@ func (v *view) newest(name string) uint64 {
 // setLane files a lane's newest request under the present generation. It does not keep the row, whose subject has a hash.
 func (rq *requestStore) setLane(name string, of subject.Hash, row *pb.RequestRow) {
 	key, now := rq.lanes.printOf(name), generation(rq.clock)
-	request, _ := rq.lanes.change(key, name, &lane{row.Sequence, now})
-	*request = laneRequest{rq.lanes.keepText(row.Subject), row.Digest, row.Position, row.Contested}
+	request, _ := rq.lanes.Change(key, name, &lane{row.Sequence, now})
+	*request = laneRequest{rq.lanes.KeepText(row.Subject), row.Digest, row.Position, row.Contested}
 	if !rq.defers() {
-		rq.lanes.writeOne(key)
+		rq.lanes.WriteOne(key)
 		return
 	}
 	contested := uint64(0)

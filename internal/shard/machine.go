@@ -274,7 +274,7 @@ func (m *Machine) saveClocks() {
 
 // HeadBytes is about how much memory the cached heads take.
 func (m *Machine) HeadBytes() int {
-	return m.heads.cached.rows.Len() * m.heads.cached.rows.BytesPerKey()
+	return m.heads.cached.Size()
 }
 
 func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []chain.Hash, cacheBytes int) {
@@ -338,11 +338,11 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 
 func (m *Machine) trim(cacheBytes int) {
 	laneBytes := laneRoom(cacheBytes)
-	m.lanes.trim(laneBytes)
+	m.lanes.Trim(laneBytes)
 	m.timerCache.trim(cacheBytes / 4)
 	m.labelCache.trim(cacheBytes / 4)
 	recentWriter{&m.rowWriter}.trim(cacheBytes / 8)
-	m.heads.cached.trim(cacheBytes - laneBytes - m.commitments.open.bytes - m.timerCache.bytes - m.labelCache.bytes)
+	m.heads.cached.Trim(cacheBytes - laneBytes - m.commitments.open.bytes - m.timerCache.bytes - m.labelCache.bytes)
 }
 
 // applyCommand, like the rules that it calls, returns nil if it has neither an objection nor anything to add.

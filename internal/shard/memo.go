@@ -135,7 +135,7 @@ func (l lookups) Get(key []byte) ([]byte, bool, error) { return l.get(key) }
 
 // CachedAuthority is Authority for a subject that is in memory, and otherwise nil.
 func (m *Machine) CachedAuthority(subject string) (authority *pb.Authority) {
-	if m.heads.cached.get(hashmap.OfString(subject)) == nil {
+	if m.heads.cached.Get(hashmap.OfString(subject)) == nil {
 		return nil // Every new subject comes this way, and a read that fails costs a panic.
 	}
 	m.fromMemory(unreadable{}, func() { authority = m.authority(m.head(subject)) })
@@ -144,7 +144,7 @@ func (m *Machine) CachedAuthority(subject string) (authority *pb.Authority) {
 
 // KnowsAbsent reports whether the machine has it in memory that a subject does not exist.
 func (m *Machine) KnowsAbsent(subject string) bool {
-	cached := m.heads.cached.get(hashmap.OfString(subject))
+	cached := m.heads.cached.Get(hashmap.OfString(subject))
 	return cached != nil && cached.row.size == 0
 }
 

@@ -123,7 +123,7 @@ func (r *Mirror) Step(step *pb.Step, entry *tesselv1.Entry) *pb.Result {
 	result := r.m.step(step, false)
 	r.m.applied = Applied{}
 	r.m.lanes.present = laneName{}
-	r.m.lanes.trim(0)
+	r.m.lanes.Trim(0)
 	for _, change := range entry.Commitments {
 		if change.HandlerFailure != "" || len(r.putOff) > 0 {
 			r.notePutOff(change.Id)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
+	"github.com/tessel-freight/tessel/internal/shard/damage"
 )
 
 // Most rows about mail, timers and alarms are deleted or replaced within milliseconds. So they wait in memory for a while, and most never reach the tables.
@@ -109,7 +110,7 @@ func firstRow(rows []byte) recentRow {
 	if size <= len(rows) {
 		size += int(binary.LittleEndian.Uint16(rows[keySizeAt:])) + int(binary.LittleEndian.Uint16(rows[valueSizeAt:]))
 	}
-	checkUnchanged(size <= len(rows) && (rows[stateAt] == recentPut || rows[stateAt] == recentInserted))
+	damage.CheckUnchanged(size <= len(rows) && (rows[stateAt] == recentPut || rows[stateAt] == recentInserted))
 	return rows[:size]
 }
 
@@ -125,7 +126,7 @@ func (r recentRow) hashes() rowHashes {
 }
 
 func (r recentRow) checked() recentRow {
-	checkUnchanged(r.hashes() == hashed(r.key(), r.value()))
+	damage.CheckUnchanged(r.hashes() == hashed(r.key(), r.value()))
 	return r
 }
 
@@ -198,7 +199,7 @@ func (r *recentRows) get(key []byte) (value []byte, found bool) {
 	if row == nil {
 		return nil, false
 	}
-	if checkUnchanged(row.hashes().value == xxhash.Sum64(row.value())); !r.lends {
+	if damage.CheckUnchanged(row.hashes().value == xxhash.Sum64(row.value())); !r.lends {
 		return bytes.Clone(row.value()), true
 	}
 	if len(row) > cap(r.lent)-len(r.lent) {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"encoding/binary"
-	"hash/maphash"
 	"math/bits"
 )
 
@@ -60,20 +59,6 @@ func checkedValue(key, row []byte) []byte {
 		damaged("row %q has changed since it was written", string(key))
 	}
 	return value
-}
-
-var cachedSeed = maphash.MakeSeed()
-
-// cachedSum never leaves its process, so it can be the quickest hash that there is.
-func cachedSum(memory []byte) uint32 { return uint32(maphash.Bytes(cachedSeed, memory)) }
-
-// checkCached is for a machine's own copy of a row.
-func checkCached(memory []byte, sum uint32) { checkUnchanged(cachedSum(memory) == sum) }
-
-func checkUnchanged(unchanged bool) {
-	if !unchanged {
-		damaged("a cached row has changed since it was set")
-	}
 }
 
 // stored returns a value as the tables have it, with a sum once the shard has those. That is good until the next.

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/shard/damage"
+	"github.com/tessel-freight/tessel/internal/shard/rowcache"
 )
 
 // A subject with more timers than this, or a larger one, is left to the tables.
@@ -18,7 +20,7 @@ const (
 // It sees every write, so what it has is current. It may lack some of a subject's timers, which their count shows.
 type timerCache struct {
 	// held has each subject's by name.
-	held  cache[[]timerRow]
+	held  rowcache.Cache[[]timerRow]
 	bytes int
 }
 
@@ -38,27 +40,27 @@ func (c *timerCache) follow(key, value []byte) {
 		rows = slices.Delete(rows, i, i+1)
 	}
 	if value != nil && len(value) <= mostCachedTimerBytes && len(rows) < mostCachedTimers {
-		row.value, row.sum = bytes.Clone(value), cachedSum(value)
+		row.value, row.sum = bytes.Clone(value), damage.Sum(value)
 		rows = slices.Insert(rows, i, row)
 	}
 	if len(rows) > 0 {
-		c.held.set(of, rows)
+		c.held.Set(of, rows)
 		c.bytes += c.weigh(rows)
 	}
 }
 
 func (c *timerCache) take(of hashmap.Print) (rows []timerRow) {
-	if held := c.held.get(of); held != nil {
+	if held := c.held.Get(of); held != nil {
 		rows = *held
 		c.bytes -= c.weigh(rows)
-		c.held.rows.Delete(of)
+		c.held.Forget(of)
 	}
 	return rows
 }
 
 func (c *timerCache) weigh(rows []timerRow) int {
 	const rowBytes = 56
-	size := c.held.rows.BytesPerKey() + cap(rows)*rowBytes
+	size := c.held.BytesPerRow() + cap(rows)*rowBytes
 	for _, row := range rows {
 		size += len(row.name) + len(row.value)
 	}
@@ -66,8 +68,8 @@ func (c *timerCache) weigh(rows []timerRow) int {
 }
 
 func (c *timerCache) trim(room int) {
-	for c.held.now++; c.bytes > room; {
-		c.take(c.held.stalest())
+	for c.held.EndBatch(); c.bytes > room; {
+		c.take(c.held.Stalest())
 	}
 }
 
@@ -79,7 +81,7 @@ func (v *view) timerRows(h *head, visit func(value []byte) bool) {
 		return
 	}
 	for _, row := range rows {
-		if checkCached(row.value, row.sum); !visit(row.value) {
+		if damage.Check(row.value, row.sum); !visit(row.value) {
 			return
 		}
 	}
@@ -87,7 +89,7 @@ func (v *view) timerRows(h *head, visit func(value []byte) bool) {
 
 func (v *view) cachedTimers(h *head) (rows []timerRow, complete bool) {
 	if v.timerCache != nil && h.TimerItems > 0 {
-		if held := v.timerCache.held.get(h.print); held != nil {
+		if held := v.timerCache.held.Get(h.print); held != nil {
 			rows = *held
 		}
 	}

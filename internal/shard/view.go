@@ -1,43 +1,18 @@
 package shard
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard/damage"
 )
 
 // ErrDamaged marks stored state that this machine cannot have written.
-var ErrDamaged = errors.New("the shard's state is damaged")
+var ErrDamaged = damage.ErrDamaged
 
-// fault carries a failure of the tables up to the exported function that was
-// called. No rule may go on after one, so none has to check for it.
-type fault struct{ err error }
+// Every exported function guards its rules, which stop at the first failure of the tables.
 
-func must(err error) {
-	if err != nil {
-		panic(fault{err})
-	}
-}
-
-func damaged(format string, args ...any) {
-	must(fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...)))
-}
-
-// guard runs work and returns the fault that stopped it, if one did.
-func guard(work func()) (err error) {
-	defer func() {
-		switch stopped := recover().(type) {
-		case nil:
-		case fault:
-			err = stopped.err
-		default:
-			panic(stopped)
-		}
-	}()
-	work()
-	return nil
-}
+func guard(work func()) error            { return damage.Guard(work) }
+func must(err error)                     { damage.Must(err) }
+func damaged(format string, args ...any) { damage.Found(format, args...) }
 
 // view reads a shard's state. Queries use a bare one; a Machine's has caches.
 type view struct {

@@ -146,7 +146,7 @@ func (m *Machine) decodeCommand(w *window, i int, encoded []byte) *pb.Step {
 	}
 	if subject := cmp.Or(d.command.GetDeliver().GetTo(), d.command.GetDelivered().GetFrom(), d.command.GetPost().GetSubject()); subject != "" {
 		d.prepared.print = hashmap.OfString(subject)
-		m.heads.cached.rows.Expect(d.prepared.print)
+		m.heads.cached.Expect(d.prepared.print)
 		m.expectRecent(&d.prepared)
 	}
 	return d.command.GetStep()
@@ -155,7 +155,7 @@ func (m *Machine) decodeCommand(w *window, i int, encoded []byte) *pb.Step {
 // prepare decodes and checks a step's entry, and starts to fetch what judging it will look up.
 func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *inplace.Entry) {
 	s.Step, s.print = step, hashmap.OfString(step.Subject)
-	m.heads.cached.rows.Expect(s.print)
+	m.heads.cached.Expect(s.print)
 	if s.malformed = m.decodeEntry(s, decoder); s.malformed != nil {
 		return
 	}
@@ -165,13 +165,13 @@ func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *inplace.Entry
 		m.expect(requestTable.key().request(generation(m.clock), step.Subject, 0, id.Name))
 	default:
 		s.lane = laneName{id.Name, hashmap.OfString(id.Name)}
-		m.lanes.rows.Expect(s.lane.print)
+		m.lanes.Expect(s.lane.print)
 	}
 	if e := s.entry; e.Takes != 0 || e.Messages != nil || e.Timers != nil {
 		m.expectRecent(s)
 	}
 	if changesLabels(s.entry) {
-		m.labelCache.held.rows.Expect(s.print)
+		m.labelCache.held.Expect(s.print)
 	}
 	if changes := s.entry.Commitments; len(changes) > 0 {
 		if step.Granted != "" || changes[0].GetOpen().GetKey() != "" {
