@@ -3,11 +3,12 @@ package shard
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/shard/flat"
 )
 
 // recordRoom is memory for the records of one draft.
 type recordRoom struct {
-	before stock[recordParts]
+	before stock[flat.Parts]
 	after  stock[editedRecord]
 	made   stock[commitment.Room]
 }

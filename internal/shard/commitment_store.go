@@ -9,6 +9,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/shard/flat"
+	"github.com/tessel-freight/tessel/internal/shard/opentable"
 )
 
 // commitmentStore makes every write of commitments and their indexes. From format 5 a new commitment stays
@@ -26,26 +28,24 @@ type commitmentStore struct {
 	// falseOrigins says that falseOriginsKey has a row.
 	falseOrigins bool
 	// writing is for the record that is being written back.
-	writing recordParts
+	writing flat.Parts
 }
 
-// expect is a hint that a commitment will be changed shortly. It returns what openCommitments.prefetch needs, a little later.
+// expect is a hint that a commitment will be changed shortly. It returns what opentable.Table.Prefetch needs, a little later.
 func (s *commitmentStore) expect(step *preparedStep, change *commitment.Change) hashmap.Print {
 	if change.GetOpen() != nil && (s.falseOrigins || !s.follows(falseOriginsAreNoted)) {
 		s.out.expect(keyRoom().commitment(commitmentTable, step.Subject, change.Id))
 	}
 	id := hashmap.OfString(change.Id)
-	s.open.unwritten.Expect(id)
-	s.open.written.Expect(id)
-	s.open.bySubject.Expect(step.print)
+	s.open.Expect(opentable.Name{Subject: step.print, ID: id})
 	return id
 }
 
 // borrow is find without a copy. The record must not be changed, and is good until the next draft.
 func (s *commitmentStore) borrow(d *draft, id string, key hashmap.Print) *commitment.Record {
 	h := d.head
-	if held := s.open.get(heldName{h.print, key}); held != nil {
-		return held.in(d.room.before.reuse())
+	if held := s.open.Get(opentable.Name{Subject: h.print, ID: key}); held != nil {
+		return held.In(d.room.before.reuse())
 	}
 	if s.isUnused(h, h.originOf(id)) {
 		return nil
@@ -64,7 +64,7 @@ func (s *commitmentStore) borrowRow(d *draft, id string) *commitment.Record {
 	if !found {
 		return nil
 	}
-	return d.room.before.reuse().decode(encoded)
+	return d.room.before.reuse().Decode(encoded)
 }
 
 // commit stores what a step has drafted.
@@ -80,7 +80,7 @@ func (s *commitmentStore) commit(d *draft) {
 		if s.folds() {
 			s.classify(h, e.before, e.after)
 		}
-		s.store(h, heldName{h.print, e.print}, e.before, e.after)
+		s.store(h, opentable.Name{Subject: h.print, ID: e.print}, e.before, e.after)
 		// A retry that succeeds may cancel, and the outcome handler then fail, which leaves the count as it was.
 		if e.name == d.retried || e.after.Commitment.HandlerFailures != e.before.GetCommitment().GetHandlerFailures() {
 			s.moveRetry(d, e)
@@ -106,7 +106,7 @@ func (s *commitmentStore) addRejected(h *head, opening *commitment.Change, entry
 }
 
 // store replaces a record, or nil, by another.
-func (s *commitmentStore) store(h *head, name heldName, before, after *commitment.Record) {
+func (s *commitmentStore) store(h *head, name opentable.Name, before, after *commitment.Record) {
 	c := after.Commitment
 	id := subject.HashOf(c.Id)
 	s.out.noteHashed(commitmentTable, h.hashed, id, after.Ordinal, uint64(commitment.PhaseOf(c)), uint64(c.State), c.Release.GetPosition(), after.FoldBefore)
@@ -131,13 +131,13 @@ func (s *commitmentStore) store(h *head, name heldName, before, after *commitmen
 	if listedKey(after) != listedKey(before) {
 		s.history.keys.count()
 	}
-	var held *heldRecord
+	var held *opentable.Record
 	if before != nil {
-		held = s.open.get(name)
+		held = s.open.Get(name)
 	}
 	written := before
 	switch {
-	case held == nil || !held.unwritten:
+	case held == nil || !held.Unwritten():
 	case c.IdempotencyKey != before.Commitment.IdempotencyKey:
 		s.writeRows(nil, before) // It stays listed under its earlier key.
 	default:
@@ -147,13 +147,13 @@ func (s *commitmentStore) store(h *head, name heldName, before, after *commitmen
 }
 
 // replace holds a record in place of another, or of nil, while it is unsettled. Unless that may do instead, it turns the rows of written into its own.
-func (s *commitmentStore) replace(held *heldRecord, name heldName, written, after *commitment.Record, mayDefer bool) {
+func (s *commitmentStore) replace(held *opentable.Record, name opentable.Name, written, after *commitment.Record, mayDefer bool) {
 	// The index of doubts is read without a write-back.
 	deferred := mayDefer && commitment.Open.Has(after.Commitment) && after.Orphaned == ""
 	if isUnsettled(after) {
-		deferred = s.open.replace(held, name, after, deferred) && deferred
+		deferred = s.open.Replace(held, name, after, deferred) && deferred
 	} else {
-		s.open.drop(held)
+		s.open.Drop(held)
 	}
 	if !deferred && (written != nil || hasRows(after)) {
 		s.writeRows(written, after)
@@ -189,10 +189,10 @@ func (s *commitmentStore) writeRows(before, after *commitment.Record) {
 // amend stores a record whose change is in no journal, which makes it lasting. No index may show that change.
 func (s *commitmentStore) amend(row *commitment.Record) {
 	c := row.Commitment
-	name, written := nameOf(c.Subject, c.Id), &commitment.Record{Commitment: new(tesselv1.Commitment)}
+	name, written := opentable.NameOf(c.Subject, c.Id), &commitment.Record{Commitment: new(tesselv1.Commitment)}
 	commitment.CopyRecord(written, row)
-	held := s.open.get(name)
-	if held != nil && held.unwritten {
+	held := s.open.Get(name)
+	if held != nil && held.Unwritten() {
 		written = nil
 	}
 	makeLasting(row)
@@ -246,16 +246,16 @@ func (s *commitmentStore) raiseUnsettledFloor(h *head) {
 		h.UnsettledFloor = h.Opened
 		return
 	}
-	held := s.open.of(h.print)
-	if held.count == h.UnsettledItems {
-		h.UnsettledFloor = held.oldest.ordinal - 1
+	held := s.open.Of(h.print)
+	if held.Count == h.UnsettledItems {
+		h.UnsettledFloor = held.Oldest.Ordinal() - 1
 		return
 	}
 	for probes := 0; probes < floorProbes && h.UnsettledFloor < h.Opened; probes++ {
 		if h.Opened-h.UnsettledFloor == uint64(h.UnsettledItems) {
 			return // None above it is settled.
 		}
-		if held.count > 0 && held.oldest.ordinal == h.UnsettledFloor+1 {
+		if held.Count > 0 && held.Oldest.Ordinal() == h.UnsettledFloor+1 {
 			return
 		}
 		if _, unsettled := s.rows.get(unsettledTable.of(h.subject).number(h.UnsettledFloor + 1)); unsettled {

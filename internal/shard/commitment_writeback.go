@@ -1,33 +1,37 @@
 package shard
 
-import "slices"
+import (
+	"slices"
 
-func (s *commitmentStore) unwritten() bool { return s.open.unwrittenBytes > 0 }
+	"github.com/tessel-freight/tessel/internal/shard/opentable"
+)
+
+func (s *commitmentStore) unwritten() bool { return s.open.HasUnwritten() }
 
 func (s *commitmentStore) writeBack(scope Scope) {
-	records := s.open.unwrittenOf(scope.Subject)
+	records := s.open.UnwrittenOf(scope.Subject)
 	if scope.All {
-		records = slices.Collect(s.open.allUnwritten())
+		records = slices.Collect(s.open.AllUnwritten())
 	}
 	for _, r := range records {
 		s.writeUnwritten(r)
 	}
 }
 
-func (s *commitmentStore) writeUnwritten(r *heldRecord) {
-	s.writeRows(nil, r.in(&s.writing))
-	s.open.markWritten(r)
+func (s *commitmentStore) writeUnwritten(r *opentable.Record) {
+	s.writeRows(nil, r.In(&s.writing))
+	s.open.MarkWritten(r)
 }
 
 func (s *commitmentStore) trim() {
-	if s.open.overflows() {
-		s.open.trim(s.writeUnwritten)
+	if s.open.Overflows() {
+		s.open.Trim(s.writeUnwritten)
 	}
 }
 
 // beginBatch sets the table's bound.
 func (s *commitmentStore) beginBatch(room int) {
-	s.open.beginBatch(room)
+	s.open.BeginBatch(room)
 	s.refill()
 	s.trim()
 }
@@ -38,7 +42,7 @@ const refillRows = 16
 // refill reads a few more of the commitments that were unsettled when the machine was opened, so that a takeover finds them in memory.
 func (s *commitmentStore) refill() {
 	from, left := s.refillFrom, refillRows
-	if from == nil || s.open.bytes >= s.open.room {
+	if from == nil || s.open.Full() {
 		return
 	}
 	s.refillFrom = nil
@@ -50,7 +54,7 @@ func (s *commitmentStore) refill() {
 		left--
 		subject, _ := cutText(key[1:])
 		if row := s.find(subject, string(id)); row != nil {
-			s.open.replace(nil, nameOf(subject, string(id)), row, false)
+			s.open.Replace(nil, opentable.NameOf(subject, string(id)), row, false)
 		}
 		return true
 	})

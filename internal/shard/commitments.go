@@ -28,7 +28,7 @@ func (s *commitmentStore) edit(d *draft, id string) *edit[commitment.Record] {
 
 // draft checks a step's changes, and works out the records that they leave. It changes nothing.
 func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
-	s.open.recycle()
+	s.open.Recycle()
 	step, opened := d.facts(), d.head.Opened
 	step.Format = s.format
 	for i, change := range d.entry.Commitments {

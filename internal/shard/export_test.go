@@ -30,8 +30,9 @@ func (m *Machine) SpoilCache(which string) {
 			}
 		}
 	case "commitments":
-		for _, list := range m.commitments.open.bySubject.From(hashmap.Print{}) {
-			list.oldest.flat[len(list.oldest.flat)/2] ^= 1
+		for list := range m.commitments.open.All {
+			held := list.Oldest.Memory()
+			held[len(held)/2] ^= 1
 		}
 	}
 }

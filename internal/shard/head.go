@@ -6,8 +6,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/shard/flat"
 )
 
 // head is a subject's row and the end of its journal.
@@ -19,7 +21,7 @@ type head struct {
 	hashed subject.Hash
 	// saved is its listing when it was last saved, so that only changes are written.
 	saved listing
-	flatSubject
+	flat.Subject
 }
 
 // newHead is for a reader that has no cache.
@@ -40,7 +42,7 @@ func (v *view) headOf(subject string, key hashmap.Print) *head {
 
 func (v *view) readHead(h *head) {
 	row, _ := v.get(subjectTable.key().last(h.subject))
-	h.parse(row)
+	h.Parse(row)
 	if h.Epoch == 0 {
 		h.position, h.hash = 0, chain.Origin(h.subject)
 	} else {
@@ -61,12 +63,12 @@ func (v *view) subjectRow(subject string) *head {
 	h := newHead(subject)
 	if v.heads != nil {
 		if cached := v.heads.cached.Get(hashmap.OfString(subject)); cached != nil {
-			h.parse(cached.row.bytes[:cached.row.size])
+			h.Parse(cached.row.bytes[:cached.row.size])
 			return h
 		}
 	}
 	row, _ := v.get(subjectTable.key().last(subject))
-	h.parse(row)
+	h.Parse(row)
 	return h
 }
 
@@ -77,7 +79,7 @@ func (h *head) listing() listing { return listing{h.Run, h.pending()} }
 
 // save stores a head's row and brings the indexes into line with it.
 func (c *common) save(h *head) {
-	c.heads.encoded = h.appendTo(c.heads.encoded[:0])
+	c.heads.encoded = h.AppendTo(c.heads.encoded[:0])
 	row, change := c.heads.encoded, relisting{h.saved, h.listing()}
 	if c.follows(headsAreNotedByHash) {
 		c.noteHashed(subjectTable, h.hashed, subject.Hash(xxhash.Sum64(row)))
@@ -173,3 +175,5 @@ func (v *view) hashAt(h *head, position uint64) chain.Hash {
 func (v *view) hasHash(h *head, position uint64, hash []byte) bool {
 	return position <= h.position && position >= h.ExpiredThrough && len(hash) == len(h.hash) && v.hashAt(h, position) == chain.Hash(hash)
 }
+
+func (h *head) rare() *pb.SubjectRow { return h.Rare() }

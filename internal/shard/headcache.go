@@ -102,7 +102,7 @@ func (hs *heads) recall(subject string, key hashmap.Print) *head {
 	}
 	h := hs.take(subject, key)
 	h.tip = *cached
-	h.parse(cached.row.bytes[:cached.row.size])
+	h.Parse(cached.row.bytes[:cached.row.size])
 	h.saved = h.listing()
 	return h
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/shard/opentable"
 )
 
 // maxCommandBytes leaves room for the largest snapshot, and bounds every row.
@@ -184,7 +185,7 @@ func Open(tables Reader) (*Machine, error) {
 
 // assemble gives a view its caches, and each part what it needs of the others.
 func (m *Machine) assemble(v *view) {
-	v.heads, v.lanes, v.commitments.open = newHeads(&m.rowWriter), newLanes(&m.rowWriter), new(openCommitments)
+	v.heads, v.lanes, v.commitments.open = newHeads(&m.rowWriter), newLanes(&m.rowWriter), new(opentable.Table)
 	v.timerCache, v.buffered = new(timerCache), new(recentRows)
 	m.rowWriter = rowWriter{buffer: v.buffered, timerCopies: v.timerCache, rules: &m.rules}
 	m.view, m.deferrers = v, []deferrer{v.heads, v.lanes, recentWriter{&m.rowWriter}}
@@ -342,7 +343,7 @@ func (m *Machine) trim(cacheBytes int) {
 	m.timerCache.trim(cacheBytes / 4)
 	m.labelCache.trim(cacheBytes / 4)
 	recentWriter{&m.rowWriter}.trim(cacheBytes / 8)
-	m.heads.cached.Trim(cacheBytes - laneBytes - m.commitments.open.bytes - m.timerCache.bytes - m.labelCache.bytes)
+	m.heads.cached.Trim(cacheBytes - laneBytes - m.commitments.open.Size() - m.timerCache.bytes - m.labelCache.bytes)
 }
 
 // applyCommand, like the rules that it calls, returns nil if it has neither an objection nor anything to add.

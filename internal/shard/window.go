@@ -109,7 +109,7 @@ func (m *Machine) decodeAhead(commands [][]byte) []decoded {
 // prefetchRecords starts to fetch the commitment and the claim that a step needs, and at depth 1 what those point to.
 func (m *Machine) prefetchRecords(s *preparedStep, depth int) {
 	if s.changesHeld {
-		m.commitments.open.prefetch(s.changed, depth)
+		m.commitments.open.Prefetch(s.changed, depth)
 	}
 	if s.usesRecent {
 		m.buffered.prefetch(s.print, depth)

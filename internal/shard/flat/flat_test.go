@@ -1,4 +1,4 @@
-package shard
+package flat
 
 import (
 	"math/rand/v2"
@@ -55,12 +55,12 @@ func setSome(m protoreflect.Message, count int, random *rand.Rand) {
 }
 
 func TestAFlatSubjectEncodesAsItsRow(t *testing.T) {
-	random, flat := rand.New(rand.NewPCG(1, 2)), new(flatSubject)
+	random, flat := rand.New(rand.NewPCG(1, 2)), new(Subject)
 	for range 5000 {
 		row := new(pb.SubjectRow)
 		setSome(row.ProtoReflect(), random.IntN(30), random)
-		flat.parse(pb.Encode(row))
-		require.Equal(t, string(pb.Encode(row)), string(flat.appendTo(nil)), "%v", row)
+		flat.Parse(pb.Encode(row))
+		require.Equal(t, string(pb.Encode(row)), string(flat.AppendTo(nil)), "%v", row)
 		numbers := reflect.ValueOf(flat.subjectNumbers)
 		for _, field := range reflect.VisibleFields(numbers.Type()) {
 			if !field.Anonymous {
@@ -72,9 +72,9 @@ func TestAFlatSubjectEncodesAsItsRow(t *testing.T) {
 			row.Retiring, flat.Retiring = !row.Retiring, !flat.Retiring
 		}
 		if random.IntN(2) == 0 {
-			row.PinnedTo, flat.rare().PinnedTo = row.PinnedTo+"x", flat.rare().PinnedTo+"x"
+			row.PinnedTo, flat.Rare().PinnedTo = row.PinnedTo+"x", flat.Rare().PinnedTo+"x"
 		}
-		require.Equal(t, string(pb.Encode(row)), string(flat.appendTo(nil)), "%v", row)
+		require.Equal(t, string(pb.Encode(row)), string(flat.AppendTo(nil)), "%v", row)
 	}
 }
 
@@ -82,7 +82,7 @@ func TestAFlatSubjectNoticesARowThatIsCutShort(t *testing.T) {
 	for _, row := range []*pb.SubjectRow{{Epoch: 1 << 20}, {Run: 1}, {PinnedTo: "host"}, {MarkedAt: 1}} {
 		for encoded := pb.Encode(row); len(encoded) > 1; {
 			encoded = encoded[:len(encoded)-1]
-			require.ErrorIs(t, damage.Guard(func() { new(flatSubject).parse(encoded) }), damage.ErrDamaged)
+			require.ErrorIs(t, damage.Guard(func() { new(Subject).Parse(encoded) }), damage.ErrDamaged)
 		}
 	}
 }
@@ -97,27 +97,27 @@ func releasedRecord() *commitment.Record {
 }
 
 func TestAFlatCommitmentLosesNoField(t *testing.T) {
-	random, parts, usual := rand.New(rand.NewPCG(1, 2)), new(recordParts), 0
-	var flat flatCommitment
+	random, parts, usual := rand.New(rand.NewPCG(1, 2)), new(Parts), 0
+	var flat Commitment
 	for range 5000 {
 		record := releasedRecord()
 		c := record.Commitment
 		for _, m := range []protoreflect.ProtoMessage{record, c, c.Promise, c.Release} {
 			setSome(m.ProtoReflect(), random.IntN(2), random)
 		}
-		if flat = flatten(flat, record, mostHeldBytes); flat.numbers().usual {
+		if flat = Flatten(flat, record, 4<<10); flat.numbers().usual {
 			usual++
 		}
-		require.Equal(t, pb.Encode(record), pb.Encode(parts.unflatten(flat)), "%v", record)
+		require.Equal(t, pb.Encode(record), pb.Encode(parts.Unflatten(flat)), "%v", record)
 	}
 	require.InDelta(t, 2500, usual, 1000)
 }
 
 // One that is not usual is held all the same, but is encoded and decoded whole at each step.
 func TestAReleaseToAnOutsideSystemStaysInMemory(t *testing.T) {
-	record, parts := releasedRecord(), new(recordParts)
+	record, parts := releasedRecord(), new(Parts)
 	require.True(t, isUsual(record))
-	flat := flatten(nil, record, mostHeldBytes)
-	require.Zero(t, testing.AllocsPerRun(10, func() { parts.unflatten(flatten(flat, record, mostHeldBytes)) }))
+	flat := Flatten(nil, record, 4<<10)
+	require.Zero(t, testing.AllocsPerRun(10, func() { parts.Unflatten(Flatten(flat, record, 4<<10)) }))
 	require.Equal(t, "cranes", parts.commitment.System)
 }

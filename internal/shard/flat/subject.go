@@ -1,4 +1,5 @@
-package shard
+// Package flat holds a subject's row and an open commitment without pointers, and shows them to the rules as generated messages.
+package flat
 
 import (
 	"encoding/binary"
@@ -51,8 +52,8 @@ var wordOf, tagOf = func() (places [512]uint8, tags [len(flatFields)]uint16) {
 	return places, tags
 }()
 
-// flatSubject is a pb.SubjectRow, parsed in place. Any field that subjectNumbers lacks stays encoded until a rule asks for it.
-type flatSubject struct {
+// Subject is a pb.SubjectRow, parsed in place. Any field that subjectNumbers lacks stays encoded until a rule asks for it.
+type Subject struct {
 	subjectNumbers
 	// tail has those fields, in order. It is out of date while decoded is set.
 	tail        []byte
@@ -61,8 +62,8 @@ type flatSubject struct {
 	rest        pb.SubjectRow
 }
 
-// rare returns the fields that are not flat, which may be changed there. The flat ones mean nothing in it.
-func (s *flatSubject) rare() *pb.SubjectRow {
+// Rare returns the fields that are not flat, which may be changed there. The flat ones mean nothing in it.
+func (s *Subject) Rare() *pb.SubjectRow {
 	if !s.decoded {
 		s.rest, s.decoded = pb.SubjectRow{}, true
 		if err := s.rest.UnmarshalVT(s.tail); err != nil {
@@ -72,8 +73,8 @@ func (s *flatSubject) rare() *pb.SubjectRow {
 	return &s.rest
 }
 
-// parse replaces all that s has, and keeps no pointer into the row.
-func (s *flatSubject) parse(row []byte) {
+// Parse replaces all that s has, and keeps no pointer into the row.
+func (s *Subject) Parse(row []byte) {
 	s.subjectNumbers, s.tail, s.decoded = subjectNumbers{}, s.tail[:0], false
 	words := s.words()
 	at := 0
@@ -96,7 +97,7 @@ func (s *flatSubject) parse(row []byte) {
 }
 
 // parseField returns where the field ends, which is past the row if it is malformed.
-func (s *flatSubject) parseField(row []byte, start int) (end int) {
+func (s *Subject) parseField(row []byte, start int) (end int) {
 	if row[start] == runTag && start+9 <= len(row) {
 		s.Run = binary.LittleEndian.Uint64(row[start+1:])
 		return start + 9
@@ -110,7 +111,7 @@ func (s *flatSubject) parseField(row []byte, start int) (end int) {
 	return end
 }
 
-func (s *flatSubject) keep(field uint64, encoded []byte) {
+func (s *Subject) keep(field uint64, encoded []byte) {
 	s.tail = append(s.tail, encoded...)
 	s.Retired, s.Retiring, s.AwaitsHost = s.Retired || field == retiredField, s.Retiring || field == retiringField, s.AwaitsHost || field == awaitsHostField
 }
@@ -143,8 +144,8 @@ func endOfField(data []byte, start int) int {
 	}
 }
 
-// appendTo appends the very bytes that the generated encoder would, since rows and running checksums are compared across releases.
-func (s *flatSubject) appendTo(row []byte) []byte {
+// AppendTo appends the very bytes that the generated encoder would, since rows and running checksums are compared across releases.
+func (s *Subject) AppendTo(row []byte) []byte {
 	if s.decoded || s.subjectFlags != s.flagsInTail {
 		s.encodeTail()
 	}
@@ -203,8 +204,8 @@ func appendFieldsBefore(row, tail []byte, field uint16) (_, rest []byte) {
 	return append(row, tail[:end]...), tail[end:]
 }
 
-func (s *flatSubject) encodeTail() {
-	rare := s.rare()
+func (s *Subject) encodeTail() {
+	rare := s.Rare()
 	rare.Retired, rare.Retiring, rare.AwaitsHost, s.flagsInTail = s.Retired, s.Retiring, s.AwaitsHost, s.subjectFlags
 	s.tail = append(s.tail[:0], make([]byte, rare.SizeVT())...)
 	_, err := rare.MarshalToSizedBufferVT(s.tail)

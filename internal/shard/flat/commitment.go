@@ -1,4 +1,4 @@
-package shard
+package flat
 
 import (
 	"reflect"
@@ -11,9 +11,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/shard/damage"
 )
 
-// flatCommitment is an unsettled commitment as a machine holds it: bytes without pointers, which never leave the process.
+// Commitment is an unsettled commitment as a machine holds it: bytes without pointers, which never leave the process.
 // The usual one is a flatNumbers, its texts and its encoded promise. One that has any other field is a zero flatNumbers and its encoded row.
-type flatCommitment []byte
+type Commitment []byte
 
 type flatNumbers struct {
 	ordinal, openedAt, foldBefore             uint64
@@ -27,24 +27,25 @@ type flatNumbers struct {
 
 const flatNumbersBytes = int(unsafe.Sizeof(flatNumbers{}))
 
-func (f flatCommitment) numbers() *flatNumbers {
+func (f Commitment) numbers() *flatNumbers {
 	return (*flatNumbers)(unsafe.Pointer(unsafe.SliceData(f[:flatNumbersBytes])))
 }
 
-// These find the fields that have no place in a usual flatCommitment, including any that the schema gains.
+// These find the fields that have no place in a usual Commitment, including any that the schema gains.
 var (
 	rareInRecord     = fieldsBesides[commitment.Record]("Commitment", "Ordinal", "OpenedUnixNs", "FoldBefore", "OpeningIndex", "ByOrigin")
 	rareInCommitment = fieldsBesides[tesselv1.Commitment]("Subject", "Id", "State", "Promise", "IdempotencyKey", "OpenedAt", "AwaitingKey",
 		"Release", "KeySpelling", "SentTo", "System", "FirstCallUnixMs", "ReportWithinMs")
 )
 
+// isUsual reports whether all of a record's fields have fixed places.
 func isUsual(r *commitment.Record) bool {
 	c := r.Commitment
 	return c.State == tesselv1.CommitmentState_OPEN && c.Promise != nil && !rareInRecord.anySet(r) && !rareInCommitment.anySet(c)
 }
 
-// flatten returns nil if the result would have over most bytes. It uses the memory of room, if that is enough.
-func flatten(room flatCommitment, r *commitment.Record, most int) flatCommitment {
+// Flatten returns nil if the result would have over most bytes. It uses the memory of room, if that is enough.
+func Flatten(room Commitment, r *commitment.Record, most int) Commitment {
 	c := r.Commitment
 	if !isUsual(r) {
 		f := room.resized(flatNumbersBytes+r.SizeVT(), most)
@@ -70,18 +71,18 @@ func flatten(room flatCommitment, r *commitment.Record, most int) flatCommitment
 	return f
 }
 
-func (f flatCommitment) resized(size, most int) flatCommitment {
+func (f Commitment) resized(size, most int) Commitment {
 	switch {
 	case size > most:
 		return nil
 	case size > cap(f), size < cap(f)/4:
-		return slices.Grow(flatCommitment(nil), size)[:size]
+		return slices.Grow(Commitment(nil), size)[:size]
 	}
 	return f[:size]
 }
 
-// recordParts is memory through which the rules see a flat commitment, or a row. They must not change the record.
-type recordParts struct {
+// Parts is memory through which the rules see a flat commitment, or a row. They must not change the record.
+type Parts struct {
 	record     commitment.Record
 	commitment tesselv1.Commitment
 	release    tesselv1.Release
@@ -90,14 +91,14 @@ type recordParts struct {
 	rare bool
 }
 
-// unflatten returns a record that points into f.
-func (p *recordParts) unflatten(f flatCommitment) *commitment.Record {
+// Unflatten returns a record that points into f.
+func (p *Parts) Unflatten(f Commitment) *commitment.Record {
 	n, rest := f.numbers(), f[flatNumbersBytes:]
 	if !n.usual {
-		return p.decode(rest)
+		return p.Decode(rest)
 	}
 	if p.rare {
-		*p = recordParts{}
+		*p = Parts{}
 	}
 	text := func(size uint16) (s string) {
 		s, rest = unsafe.String(unsafe.SliceData(rest), size), rest[size:]
@@ -121,9 +122,9 @@ func (p *recordParts) unflatten(f flatCommitment) *commitment.Record {
 	return r
 }
 
-// decode returns a record that points into its row.
-func (p *recordParts) decode(row []byte) *commitment.Record {
-	*p = recordParts{rare: true}
+// Decode returns a record that points into its row.
+func (p *Parts) Decode(row []byte) *commitment.Record {
+	*p = Parts{rare: true}
 	p.record.Commitment, p.commitment.Release = &p.commitment, &p.release
 	p.commitment.Promise, _ = p.promise.Decode(nil)
 	if err := p.record.UnmarshalVTUnsafe(row); err != nil {
