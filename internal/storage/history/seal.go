@@ -275,26 +275,19 @@ func (b buffers) put(spare *[]byte) {
 	}
 }
 
-// build lends use the file that it makes.
-func (k *Keeper) build(ctx context.Context, state *store.Shard, after, through uint64, use func(segment.File, segment.Sum) error) error {
+// sealNext reads the file back before it is logged, which also checks the entries' chains.
+func (k *Keeper) sealNext(ctx context.Context, t *entryLog, through uint64) error {
 	buffer := k.buffers.get()
 	defer k.buffers.put(buffer)
-	file, sum, err := state.Build(after, through, *buffer, k.pacer(ctx))
+	file, sum, err := t.State().Build(t.State().History().Through(0), through, *buffer, k.pacer(ctx))
 	if err != nil {
 		return err
 	}
 	*buffer = file.Data
-	return use(file, sum)
-}
-
-// sealNext reads the file back before it is logged, which also checks the entries' chains.
-func (k *Keeper) sealNext(ctx context.Context, t *entryLog, through uint64) error {
-	return k.build(ctx, t.State(), t.State().History().Through(0), through, func(file segment.File, sum segment.Sum) error {
-		if found, err := file.Sum(k.pacer(ctx)); err != nil || found != sum {
-			return errors.Join(fmt.Errorf("%v does not read back as it was written", file.Info), err)
-		}
-		return k.propose(ctx, t, file)
-	})
+	if found, err := file.Sum(k.pacer(ctx)); err != nil || found != sum {
+		return errors.Join(fmt.Errorf("%v does not read back as it was written", file.Info), err)
+	}
+	return k.propose(ctx, t, file)
 }
 
 func (k *Keeper) propose(ctx context.Context, t *entryLog, file segment.File) error {
@@ -310,23 +303,34 @@ func (k *Keeper) propose(ctx context.Context, t *entryLog, file segment.File) er
 // remake makes a logged segment. Another version of the compressor gives other bytes, and then
 // the logged file is taken, but only if it holds the entries that this server has.
 func (k *Keeper) remake(ctx context.Context, state *store.Shard, logged segment.Info) error {
-	return k.build(ctx, state, logged.After, logged.Through, func(own segment.File, sum segment.Sum) error {
-		if own.Info == logged {
-			return k.folder.Keep(own)
-		}
-		file, err := k.Store.Fetch(ctx, logged)
-		if err != nil {
-			return err
-		}
-		if found, err := file.Sum(func(int) error { return nil }); err == nil && found == sum {
-			return k.folder.Keep(file)
-		}
-		k.Log.Error("a sealed segment differs from this server's entries, which it will keep", "segment", logged.Name())
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.disputed[logged] = true
-		return nil
-	})
+	buffer := k.buffers.get()
+	defer k.buffers.put(buffer)
+	own, err := state.Rebuild(logged, *buffer, k.pacer(ctx))
+	if err != nil {
+		return err
+	}
+	if *buffer = own.Data; own.Info == logged {
+		return k.folder.Keep(own)
+	}
+	file, err := k.Store.Fetch(ctx, logged)
+	if err != nil {
+		return err
+	}
+	if sameEntries(own, file) {
+		return k.folder.Keep(file)
+	}
+	k.Log.Error("a sealed segment differs from this server's entries, which it will keep", "segment", logged.Name())
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.disputed[logged] = true
+	return nil
+}
+
+func sameEntries(a, b segment.File) bool {
+	unpaced := func(int) error { return nil }
+	first, err := a.Sum(unpaced)
+	second, failed := b.Sum(unpaced)
+	return err == nil && failed == nil && first == second
 }
 
 // index makes one index, and reports whether it did. A leader may need other servers' segments for

@@ -21,7 +21,17 @@ var ErrNotOnEntryLog = errors.New("store: the entries are not in the entry log")
 
 // Build makes the segment of the entries after one number, through another, and returns their sum too.
 // The file uses buffer's memory if it can. Now and then it calls pause, with the bytes since the last call, and its error ends it.
-func (s *Shard) Build(after, through uint64, buffer []byte, pause func(bytes int) error) (file segment.File, sum segment.Sum, stopped error) {
+func (s *Shard) Build(after, through uint64, buffer []byte, pause func(bytes int) error) (segment.File, segment.Sum, error) {
+	return s.build(after, through, true, buffer, pause)
+}
+
+// Rebuild is Build without the sum, for a segment whose hash is known.
+func (s *Shard) Rebuild(logged segment.Info, buffer []byte, pause func(bytes int) error) (segment.File, error) {
+	file, _, err := s.build(logged.After, logged.Through, false, buffer, pause)
+	return file, err
+}
+
+func (s *Shard) build(after, through uint64, summed bool, buffer []byte, pause func(bytes int) error) (file segment.File, sum segment.Sum, stopped error) {
 	now, d, err := s.pin()
 	if err != nil {
 		return file, sum, err
@@ -39,6 +49,7 @@ func (s *Shard) Build(after, through uint64, buffer []byte, pause func(bytes int
 			buffer = make([]byte, 0, room+room/4)
 		}
 		w, added, size := segment.NewWriter(s.id, after, through, buffer), uint64(0), 0
+		w.Unsummed = !summed
 		err = merge(sources, func(subject []byte, entries []segment.Entry) bool {
 			for _, entry := range entries {
 				if entry.Number > after && entry.Number <= through {

@@ -69,6 +69,9 @@ func (x *index) finish(blocks []byte) File {
 
 // Writer makes a segment of entries. With one version of the compressor, the same entries give the same file.
 type Writer struct {
+	// Unsummed is for a file that will not be read back.
+	Unsummed bool
+
 	index index
 	codec *codec
 	// blocks are compressed, and block is not yet.
@@ -91,7 +94,9 @@ func NewWriter(shard uint32, after, through uint64, buffer []byte) *Writer {
 
 // Add takes entries in order of subject, and then of position.
 func (w *Writer) Add(subject []byte, entry Entry) {
-	w.sum.add(subject, entry)
+	if !w.Unsummed {
+		w.sum.add(subject, entry)
+	}
 	switch n := len(w.waiting); {
 	case n == 0 || !bytes.Equal(w.waiting[n-1].subject, subject):
 		if len(w.block) >= shortBlock {
@@ -154,7 +159,9 @@ func (w *Writer) Finish() (File, Sum) {
 type Sum uint64
 
 func (s *Sum) add(subject []byte, e Entry) {
-	for _, word := range [...]uint64{xxhash.Sum64(subject), e.Position, e.Number, xxhash.Sum64(e.Hash[:]), xxhash.Sum64(e.Entry)} {
+	order := binary.LittleEndian
+	hash := order.Uint64(e.Hash[:]) ^ order.Uint64(e.Hash[8:]) ^ order.Uint64(e.Hash[16:]) ^ order.Uint64(e.Hash[24:])
+	for _, word := range [...]uint64{xxhash.Sum64(subject), e.Position, e.Number, hash, xxhash.Sum64(e.Entry)} {
 		*s = (*s ^ Sum(word)) * 0x9e3779b97f4a7c15
 		*s ^= *s >> 32
 	}
