@@ -33,6 +33,8 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 
 - [The journal's layout](journal-layout.md): tapes, against a key for each entry.
 - [Sealing from memory](sealing-from-memory.md): keeping most entries off the entry log, with no change of format.
+- [The cost of a due time](cost-of-a-due-time.md): a profile, and a cache of labels.
+- [Walls in the shard](walls-in-the-shard.md): what has a package of its own, and what keeps the rules in one.
 - [Sealed history](sealed-history.md): segments, their codec and who makes them.
 - [Sorted runs](sorted-runs.md): ids, keys and commitments that pile up.
 - [Cliffs](cliffs.md): filters, copies, restores, drains and searches on an old site.

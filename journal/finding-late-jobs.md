@@ -44,14 +44,14 @@ Ten times the subjects made the indexed listings at most 2.5 times as slow, and 
 - **The first run on two million failed**, with a listing that never answered. A page passed up to 10,000 commitments, and read a head for each, while the Go client gives a first try one second.
   A page now passes fewer subjects, and reads a head only for what it lists. That run did not say which listing it was, so the cause is inferred: three runs since have passed.
 - **Deleted rows were the other suspect.** With every due time cleared, a listing of the late takes 2 ms at either size, and 67 ms at worst.
-- **A step that sets a due time costs 2.6 to 2.8 times a plain one on the small site, and 3.7 to 4.1 times on the large.** It has not been profiled. It reads one more row, and writes up to seven.
+- **A step that sets a due time costs 2.6 to 2.8 times a plain one on the small site, and 3.7 to 4.1 times on the large.** It reads one more row, and writes up to seven. [It has since been profiled](cost-of-a-due-time.md).
 - **With a site out of reach, each page of `--all-sites` takes 5 s**: the server waits 3 s for it, and the Go client cuts its first tries short.
 
 Labels and due times took none of the freight example's timers away. Each of those acts, and a due time wakes nobody. [Questions](questions.md) did.
 
 ## What to do first
 
-1. Profile a step that sets a due time on the large site. It is the one cost here that a user will notice, and `test/cost` has no budget for it.
+1. [A due time](cost-of-a-due-time.md) still costs a step six rows of indexes.
 2. Have the seeded days discard messages and rule `not-started`. They only set labels so far.
 3. A settled commitment with a chosen key cannot be found by its id without its subject, and settled work has no index by destination.
 

@@ -94,4 +94,4 @@ No function has over 5%. These are the steps that are left:
 2. Heads as fixed words in the cache. That saves 1,400, but makes a cached head half as large again, and was left for that reason.
 3. A profile-guided build. With the profile of this very log it gave 5% fewer instructions, and took three minutes to compile, so none is kept.
 
-The parts have no walls yet. `rowWriter` is now the one door to the tables, with no wrappers behind it, so `rows.go`, `recent.go`, `row_sums.go`, `trail.go` and `layout.go` are the place to begin. That exports `rowKey`, which nearly every file uses.
+[The records now have packages of their own](walls-in-the-shard.md), and the rules do not. `rowWriter` is now the one door to the tables, with no wrappers behind it, so `rows.go`, `recent.go`, `row_sums.go`, `trail.go` and `layout.go` are the place to begin. That exports `rowKey`, which nearly every file uses.

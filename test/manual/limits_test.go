@@ -126,7 +126,7 @@ var limitSources = map[string]string{
 	"Calls of an action that catches up after an outage":                                    "host/executor.leastRate host/executor.longestBacklog",
 	"Requests whose subject's host must be read from the disk":                              "routing/dispatch.maxLookups routing/dispatch.workTime",
 	"A target's `Retry-After`":                                              "host/executor.LongestWait",
-	"Rows that a replica has changed and not yet written":                   "shard.mostChanges shard.mostChanges shard.mostUnwrittenClaims shard.mostClaimsOfOne shard.mostRecentBytes shard.mostRecentBytesOfOne",
+	"Rows that a replica has changed and not yet written":                   "shard/rowcache.mostChanges shard/rowcache.mostChanges shard.mostUnwrittenClaims shard.mostClaimsOfOne shard.mostRecentBytes shard.mostRecentBytesOfOne",
 	"Timers that a replica holds in memory":                                 "shard.mostCachedTimers shard.mostCachedTimerBytes",
 	"Claims of chosen keys on their way to one shard":                       "shard/replica.claimBatchesAtOnce shard/replica.mostClaimsInBatch",
 	"Standbys of subjects that run elsewhere":                               "host.defaultIdle",
@@ -186,7 +186,7 @@ var limitSources = map[string]string{
 	"A load's wait for the [check of another build's snapshot](kinds.md#snapshots-of-another-build)": "host/load.auditWait host/load.auditBurst",
 	"Large states that are kept for readers on other processes":                                      "node.keptStateBytes node.keepStateFor",
 	"Snapshots that a host is saving":                                                                "host/load.hostSnapshotBytes host/load.shardSnapshotBytes",
-	"Open commitments that a replica holds in memory":                                                "shard.mostUnwrittenBytes shard.mostHeldBytes",
+	"Open commitments that a replica holds in memory":                                                "shard/opentable.mostUnwrittenBytes shard/opentable.mostHeldBytes",
 
 	"Founding servers, at least": "node/config.minServers",
 	"Shards":                     "core/limits.Shards",
