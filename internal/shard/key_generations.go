@@ -113,6 +113,9 @@ func (m *Machine) cutKeys(cut *pb.KeyCut) {
 		g.shedFrom = string(keyTables()[0])
 	}
 	g.Open, g.CutID, g.Rows = g.Open+1, cut.GetId(), 0
+	if !g.Sheds() { // Shedding moves rows past the filter.
+		m.keys.filter.begin(g.Open)
+	}
 }
 
 func (m *Machine) sealKeys(seal *pb.KeySeal) {

@@ -71,8 +71,7 @@ func (k *keyRegistry) grantFree(c *pb.Claims) *pb.Result {
 		if refused := checkClaim(key, c.Subjects[i], c.Commitments[i]); refused != nil {
 			return refuse(refused)
 		}
-		k.expect(keyRoom().denied(key, c.Subjects[i], c.Commitments[i]))
-		k.expect(keyRoom().owner(key))
+		k.expect(key, c.Subjects[i], c.Commitments[i])
 	}
 	finding := k.history.finding()
 	if finding == nil && k.history.keys.Sealed > 0 {

@@ -53,19 +53,31 @@ func ownTable(key []byte) table {
 type keyRows struct {
 	rows    rowStore
 	history *history
+	filter  *keyFilter
 }
 
-func (k keyRows) expect(key rowKey) {
-	k.rows.expect(k.history.keys.place(keyRoom(), key))
+// expect is a hint that a claim's rows will be looked up shortly.
+func (k keyRows) expect(key, subject, id string) {
+	g := &k.history.keys
+	if k.filter.covers(g.Open) {
+		k.filter.expect(bitsOf(keyRoom().owner(key)))
+		return
+	}
+	k.rows.expect(g.place(keyRoom(), keyRoom().denied(key, subject, id)))
+	k.rows.expect(g.place(keyRoom(), keyRoom().owner(key)))
 }
 
 func (k keyRows) live(key rowKey) (value []byte, found bool) {
-	return k.history.keys.live(k.rows.rowReader, key)
+	return k.history.keys.live(k.rows.rowReader, k.filter, key)
 }
 
-func (g *KeyGenerations) live(rows *rowReader, key rowKey) (value []byte, found bool) {
+// live reads an owner's or a denial's row. filter may be nil.
+func (g *KeyGenerations) live(rows *rowReader, filter *keyFilter, key rowKey) (value []byte, found bool) {
+	bits := bitsOf(key)
 	for generation := g.Open; generation > g.Sealed && !found; generation-- {
-		value, found = rows.get(keyRoom().inGeneration(generation, key))
+		if !filter.lacks(generation, bits) {
+			value, found = rows.get(keyRoom().inGeneration(generation, key))
+		}
 	}
 	if !found && (g.Open == 0 || g.Sheds()) {
 		return rows.get(key)
@@ -114,6 +126,7 @@ func (k keyRows) write(key rowKey, row *tesselv1.KeyVerdict) {
 		}
 	}
 	g.count()
+	k.filter.add(g.Open, bitsOf(key))
 	k.rows.write(g.place(keyRoom(), key), row)
 }
 

@@ -192,7 +192,7 @@ func (m *Machine) assemble(v *view) {
 	rows := rowStore{&v.rowReader, &m.rowWriter}
 	m.alarms = alarmIndex{rows, dueBound{unixMS: earliest, loose: true}}
 	m.retries = retryIndex{rowStore: rows, clock: &v.clock}
-	m.keys = keyRegistry{keyRows: keyRows{rows, &v.history}, applying: &m.applying, view: v}
+	m.keys = keyRegistry{keyRows: keyRows{rows, &v.history, new(keyFilter)}, applying: &m.applying, view: v}
 	m.commitments = commitmentStore{
 		commitmentReader: v.commitments, out: &m.rowWriter, applying: &m.applying, alarms: &m.alarms, retries: &m.retries, history: &v.history, refillFrom: unsettledTable.key(),
 	}

@@ -30,7 +30,7 @@ func MayHold(tables Reader, claimant *pb.KeyHolder) (may bool, _ error) {
 		}))
 		for _, rival := range rivals {
 			denial := rowKey{}.denied(claimant.Key, rival.HolderSubject, rival.HolderCommitment)
-			if _, live := v.history.keys.live(&v.rowReader, denial); !live && v.sealedRow(denial).Entry == nil {
+			if _, live := v.history.keys.live(&v.rowReader, nil, denial); !live && v.sealedRow(denial).Entry == nil {
 				return
 			}
 		}
