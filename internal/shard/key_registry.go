@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -110,17 +111,44 @@ func IsClaims(command []byte) bool {
 	return first == claimsField
 }
 
-// Find makes the finding for such a command. absent must be true only of a row that is in none of the sealed generations, and keeps no key.
-func (g KeyGenerations) Find(command []byte, absent func(key []byte) bool) *pb.Finding {
-	finding, decoded, room := &pb.Finding{CutId: g.SealedID}, new(pb.Command), keyRoom()
-	_ = decoded.UnmarshalVTUnsafe(command) // The machine refuses what is malformed.
-	c := decoded.GetClaims()
-	for i := range min(len(c.GetKeys()), len(c.GetSubjects()), len(c.GetCommitments())) {
-		if !absent(room.owner(c.Keys[i])) || !absent(room.denied(c.Keys[i], c.Subjects[i], c.Commitments[i])) {
-			finding.Except = append(finding.Except, uint32(i))
+// Sieve tells which of some rows are in no sealed generation. It hears of all before it is asked about any, so that their misses of the cache overlap.
+type Sieve interface {
+	// Expect keeps no key.
+	Expect(key []byte)
+	// Absent takes the place of a row among those, and must be true only if it is in none.
+	Absent(i int) bool
+}
+
+// finderRoom is the memory of one call of Find.
+type finderRoom struct {
+	claims  claimsRoom
+	command pb.Command
+	key     rowKey
+}
+
+var spareFinderRooms = sync.Pool{New: func() any { return new(finderRoom) }}
+
+// Find lists the claims of such a command that have a row which may be sealed.
+func Find(command []byte, sieve Sieve) (except []uint32) {
+	room := spareFinderRooms.Get().(*finderRoom)
+	defer spareFinderRooms.Put(room)
+	defer room.claims.empty()
+	room.command = pb.Command{Command: room.claims.empty()}
+	_ = room.command.UnmarshalVTUnsafe(command) // The machine refuses what is malformed.
+	c := room.command.GetClaims()
+	count := min(len(c.GetKeys()), len(c.GetSubjects()), len(c.GetCommitments()))
+	for i := range count {
+		room.key = room.key[:0].owner(c.Keys[i])
+		sieve.Expect(room.key)
+		room.key = room.key[:0].denied(c.Keys[i], c.Subjects[i], c.Commitments[i])
+		sieve.Expect(room.key)
+	}
+	for i := range count {
+		if !sieve.Absent(2*i) || !sieve.Absent(2*i+1) {
+			except = append(except, uint32(i))
 		}
 	}
-	return finding
+	return except
 }
 
 func (k rowKey) owner(key string) rowKey { return k.tag(byte(ownerTable)).last(key) }

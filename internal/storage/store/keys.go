@@ -135,24 +135,20 @@ func (s *Shard) ExpectDigests(files ...segment.Info) {
 
 // FindInMemory returns the finding for a command of claims. It returns nil if that needs none, or one from the disk.
 func (s *Shard) FindInMemory(command []byte) *pb.Finding {
-	now, short := s.state.Load(), false
+	now := s.state.Load()
 	if now.generations.Sealed == 0 {
 		return nil
 	}
-	finding := now.generations.Find(command, func(key []byte) (absent bool) {
-		if !short {
-			absent, short = now.keys.Absent(key)
-		}
-		return absent
-	})
-	if short {
+	except, unread := s.store.sealed.Keys(Near, now.keys).Find(command, segment.FiltersOnly)
+	if unread {
 		return nil
 	}
-	return finding
+	return &pb.Finding{CutId: now.generations.SealedID, Except: except}
 }
 
 // FindOnDisk also reads this server's digests. It does not speak for a claim that needs any others.
 func (s *Shard) FindOnDisk(command []byte) *pb.Finding {
 	now := s.state.Load()
-	return now.generations.Find(command, s.store.sealed.Keys(Near, now.keys).Absent)
+	except, _ := s.store.sealed.Keys(Near, now.keys).Find(command, segment.ProveAbsent)
+	return &pb.Finding{CutId: now.generations.SealedID, Except: except}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
 // The log has the leader's reading of the sealed keys, so that a replica without their files can apply it. One that has them
@@ -43,13 +44,9 @@ func (s *Shard) withOwnFindings(now *state, batch *pb.Batch, unread *bool) *pb.B
 
 // missedBy lists the claims that a finding speaks for, and that this replica's digests name.
 func (s *Shard) missedBy(logged *pb.Finding, now *state, batch *pb.Batch, unread *bool) []uint32 {
-	keys := s.store.sealed.Keys(Near, now.keys)
-	own := now.generations.Find(batch.Commands[logged.Command], func(key []byte) bool {
-		listed, err := keys.Listed(key)
-		*unread = *unread || err != nil
-		return !listed
-	})
-	return slices.DeleteFunc(own.Except, func(claim uint32) bool {
+	own, lacked := s.store.sealed.Keys(Near, now.keys).Find(batch.Commands[logged.Command], segment.ProvePresent)
+	*unread = *unread || lacked
+	return slices.DeleteFunc(own, func(claim uint32) bool {
 		_, excepted := slices.BinarySearch(logged.Except, claim)
 		return excepted
 	})

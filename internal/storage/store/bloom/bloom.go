@@ -75,6 +75,13 @@ func parityOf(line *[lineBytes]byte) byte {
 // Bytes is the filter's size.
 func (g *Guarded) Bytes() int64 { return int64(len(g.filter)) }
 
+// Expect starts to fetch what MayHave reads.
+func (g *Guarded) Expect(hash uint64) {
+	i, _ := bits.Mul64(hash, uint64(len(g.parity)))
+	prefetch.Value(&g.filter[i*lineBytes])
+	prefetch.Value(&g.parity[i])
+}
+
 // MayHave is true of every hash that was added.
 func (g *Guarded) MayHave(hash uint64) bool {
 	i, _ := bits.Mul64(hash, uint64(len(g.parity)))

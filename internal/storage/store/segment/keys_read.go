@@ -93,17 +93,6 @@ func (k Keys) partFor(run []*digestFile, stem digest) *digestFile {
 	return run[part]
 }
 
-// Absent reports whether the filters show that no generation has a row. unfiltered says that it took one which is not in memory.
-func (k Keys) Absent(key []byte) (absent, unfiltered bool) {
-	stem := digestOf(shard.StemOf(key))
-	for _, run := range k.runs {
-		if f := k.partFor(run, stem); f != nil {
-			return false, f.filter.Load() == nil
-		}
-	}
-	return true, false
-}
-
 // LoadFilters keeps as many filters in memory as fit, from the copies in a folder. The smallest runs go first, since each saves one read a row.
 func (k Keys) LoadFilters(ctx context.Context, folder *Folder, room int64) {
 	for _, f := range slices.Concat(k.runs...) {
@@ -149,24 +138,9 @@ type KeysReader struct {
 // Keys reads sealed keys from this server's copies, and until the context ends from other sources.
 func (r *Reader) Keys(ctx context.Context, keys Keys) KeysReader { return KeysReader{r, ctx, keys} }
 
-// Absent reports whether the digests could be read, and show that no generation has a row.
-func (k KeysReader) Absent(key []byte) bool {
-	listed, err := k.Listed(key)
-	return !listed && err == nil
-}
-
-// Listed reports whether digests that could be read name a generation for a row. With an error, others may.
-func (k KeysReader) Listed(key []byte) (listed bool, err error) {
-	err = k.eachGeneration(key, func(Info) (bool, error) {
-		listed = true
-		return false, nil
-	})
-	return listed, err
-}
-
 // SealedRow returns the newest value of a row, or nil.
 func (k KeysReader) SealedRow(key []byte) (value []byte, _ error) {
-	err := k.eachGeneration(key, func(rows Info) (bool, error) {
+	err := k.eachGeneration(digestOf(shard.StemOf(key)), func(rows Info) (bool, error) {
 		if k.keys.WrittenOff(rows) {
 			value = shard.InPlaceOfLost(key)
 			return false, nil
@@ -183,12 +157,11 @@ func (k KeysReader) SealedRow(key []byte) (value []byte, _ error) {
 
 // ScanSealed visits the rows from one key up to another with the same stem, in each generation until visit returns false. It may repeat some.
 func (k KeysReader) ScanSealed(from, to []byte, visit func(key, value []byte) bool) error {
-	return k.eachGeneration(from, func(rows Info) (bool, error) { return true, k.scan(rows, from, to, visit) })
+	return k.eachGeneration(digestOf(shard.StemOf(from)), func(rows Info) (bool, error) { return true, k.scan(rows, from, to, visit) })
 }
 
-// eachGeneration visits the files of rows that have the digest of a key's stem, the newest first.
-func (k KeysReader) eachGeneration(key []byte, visit func(rows Info) (more bool, _ error)) error {
-	stem := digestOf(shard.StemOf(key))
+// eachGeneration visits the files of rows that have the digest of a stem, the newest first.
+func (k KeysReader) eachGeneration(stem digest, visit func(rows Info) (more bool, _ error)) error {
 	for _, run := range k.keys.runs {
 		f := k.keys.partFor(run, stem)
 		if f == nil {

@@ -63,6 +63,12 @@ func (s *keyShelf) requireRow(keys Keys, key string) {
 	require.Equal(s, s.rows[key], string(value), key)
 }
 
+func (s *keyShelf) absent(keys Keys, reading Reading, key string) bool {
+	one := sieve{KeysReader: s.reader.Keys(s.Context(), keys), reading: reading}
+	one.Expect([]byte(key))
+	return one.Absent(0)
+}
+
 func TestEveryRowIsFoundThroughMergesWithAnyRoomForFilters(t *testing.T) {
 	const generations = 256 + 64 + 2*4 + 3
 	s := newKeyShelf(t, generations, 16)
@@ -73,10 +79,9 @@ func TestEveryRowIsFoundThroughMergesWithAnyRoomForFilters(t *testing.T) {
 		cleared := 0
 		for key := range s.rows {
 			s.requireRow(keys, key)
-			absent, _ := keys.Absent([]byte(key))
-			require.False(t, absent)
-			require.True(t, s.reader.Keys(t.Context(), keys).Absent([]byte("d"+key)))
-			if absent, _ = keys.Absent([]byte("d" + key)); absent {
+			require.False(t, s.absent(keys, FiltersOnly, key))
+			require.True(t, s.absent(keys, ProveAbsent, "d"+key))
+			if s.absent(keys, FiltersOnly, "d"+key) {
 				cleared++
 			}
 		}
