@@ -8,10 +8,17 @@ func (g *Group) Hurry(index uint64) {
 		g.applier.wanted = max(g.applier.wanted, index)
 		g.applier.announce()
 		for _, p := range g.peers {
-			if p.notice != nil {
-				g.engine.outbox.addRaft(g.log.id, g.raftKind(), p.notice, true)
-				p.notice = nil
-			}
+			g.sendNotice(p)
 		}
 	})
+}
+
+// HurryPeer has a leader tell only one follower.
+func (g *Group) HurryPeer(id NodeID) { g.post(func() { g.sendNotice(g.peers[id]) }) }
+
+func (g *Group) sendNotice(p *peer) {
+	if p != nil && p.notice != nil {
+		g.engine.outbox.addRaft(g.log.id, g.raftKind(), p.notice, true)
+		p.notice = nil
+	}
 }

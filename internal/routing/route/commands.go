@@ -21,6 +21,12 @@ func (r *Router) Submit(shard uint32, c *pb.Command, done func(*pb.Result)) {
 	r.Propose(shard, commands, all)
 }
 
+// SubmitApart is Submit for a command whose answer may come late, and that needs no order with those. So it holds none of them up.
+func (r *Router) SubmitApart(shard uint32, c *pb.Command, done func(*pb.Result)) {
+	commands, all := pb.Alone(pb.Encode(c), done)
+	r.apart[shard].add(waiting{commands: commands, done: all})
+}
+
 // queue holds one shard's unanswered batches. Each round sends all of them, in
 // order, to one leader; a new leader or a lost batch starts a new round.
 type queue struct {

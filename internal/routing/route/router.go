@@ -33,8 +33,9 @@ type Router struct {
 	local  Local
 	tasks  *syncx.Group
 
-	queues     []*queue
-	turnedDown syncx.Bell
+	// These are indexed by shard. Only the tags of those apart have apartTag.
+	queues, apart []*queue
+	turnedDown    syncx.Bell
 	// callerBytes is indexed by shard.
 	callerBytes []atomic.Int64
 
@@ -55,6 +56,7 @@ func New(m *transport.Mesh, r *membership.Roster, local Local) *Router {
 	}
 	for shard := range r.View().Leaders {
 		router.queues = append(router.queues, &queue{router: router, shard: uint32(shard), first: randomTag()})
+		router.apart = append(router.apart, &queue{router: router, shard: uint32(shard), first: randomTag() | apartTag})
 	}
 	m.Handle(membership.AskChannel, router.serve)
 	m.Handle(membership.ReplyChannel, router.receive)
@@ -62,7 +64,10 @@ func New(m *transport.Mesh, r *membership.Roster, local Local) *Router {
 	return router
 }
 
-func randomTag() uint64 { return rand.Uint64() >> 1 }
+const apartTag = 1 << 63
+
+// randomTag leaves room to count up.
+func randomTag() uint64 { return rand.Uint64() >> 2 }
 
 // Close stops repeating commands, and ends the queries under way.
 func (r *Router) Close() { r.tasks.Stop() }
@@ -73,6 +78,7 @@ func (r *Router) followLeaders(ctx context.Context) {
 		view, changed := r.roster.Watch()
 		for shard, q := range r.queues {
 			q.follow(view.Leaders[shard])
+			r.apart[shard].follow(view.Leaders[shard])
 		}
 		select {
 		case <-ctx.Done():
@@ -84,8 +90,9 @@ func (r *Router) followLeaders(ctx context.Context) {
 			}
 		case <-pause:
 			pause = nil
-			for _, q := range r.queues {
+			for shard, q := range r.queues {
 				q.resume()
+				r.apart[shard].resume()
 			}
 		}
 	}
@@ -96,9 +103,12 @@ func (r *Router) receive(_ string, frame []byte) {
 	if reply.UnmarshalVT(frame) != nil || reply.Ticket == nil || int(reply.Ticket.Shard) >= len(r.queues) {
 		return
 	}
-	if ticket := reply.Ticket; ticket.Round == callRound {
+	switch ticket := reply.Ticket; {
+	case ticket.Round == callRound:
 		r.answered(ticket.Tag, reply)
-	} else {
+	case ticket.Tag&apartTag != 0:
+		r.apart[ticket.Shard].answered(ticket.Tag, ticket.Round, reply.Results)
+	default:
 		r.queues[ticket.Shard].answered(ticket.Tag, ticket.Round, reply.Results)
 	}
 }

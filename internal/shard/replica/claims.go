@@ -9,10 +9,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-// A server has this many batches of claims on their way to one shard, and gathers the next meanwhile.
+// While a server has a batch of claims on its way to one shard it gathers the next, which only leaves before the answer once it is large.
 // So a lone claim leaves at once, and batches grow with the load.
 const (
-	claimBatchesAtOnce = 2
+	claimBatchesAtOnce = 4
+	largeBatchOfClaims = 32
 	mostClaimsInBatch  = 512
 )
 
@@ -75,7 +76,7 @@ func (b claimBatches) send(trips []claimTrip) {
 		id := subject.Shard(t.queue.Key, len(b))
 		to := &b[id]
 		to.mu.Lock()
-		if to.waiting = append(to.waiting, t); len(to.waiting) == 1 {
+		if to.waiting = append(to.waiting, t); len(to.waiting) == 1 || len(to.waiting) == largeBatchOfClaims {
 			begun = append(begun, id)
 		}
 		to.mu.Unlock()
@@ -111,7 +112,8 @@ func (to *claimsTo) onAnswer(id uint32, trips []claimTrip) func(*pb.Result) {
 func (to *claimsTo) take(answered int) (trips []claimTrip) {
 	to.mu.Lock()
 	defer to.mu.Unlock()
-	if to.underWay -= answered; to.underWay == claimBatchesAtOnce || len(to.waiting) == 0 {
+	to.underWay -= answered
+	if gathers := to.underWay > 0 && len(to.waiting) < largeBatchOfClaims; gathers || to.underWay == claimBatchesAtOnce || len(to.waiting) == 0 {
 		return nil
 	}
 	to.underWay++

@@ -11,7 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
-// confirmTime bounds a grant's wait, since its sender's later commands wait too.
+// confirmTime bounds a grant's wait, since its sender's later claims wait too.
 const confirmTime = time.Second
 
 var unconfirmedGrant = &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, "no second replica has confirmed that the key is free")}
@@ -60,10 +60,7 @@ func (r *Replica) confirmGrants(g granting) {
 	r.hasGranted.Store(true)
 	index, runningSum := r.state.RunningSum()
 	q := &pb.Question{Index: index, About: &pb.Question_Grants{Grants: &pb.Grants{RunningSum: runningSum, BatchedFrom: g.batchedFrom, Lone: g.lone}}}
-	held := g.held
-	if started := r.tasks.Go(func(ctx context.Context) { release(held, r.confirmed(ctx, q)) }); !started {
-		release(held, false)
-	}
+	(&confirmation{Replica: r, question: q, held: g.held}).begin()
 }
 
 func release(held []heldResults, confirmed bool) {
@@ -84,15 +81,20 @@ func (r *Replica) confirmed(ctx context.Context, q *pb.Question) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmTime)
 	defer cancel()
 	for o := range r.opinionsOn(ctx, q) {
-		switch o.Stance {
-		case pb.Opinion_AGREES:
+		if r.weigh(o) {
+			r.questions.settler.Store(uint64(o.of))
 			return true
-		case pb.Opinion_DIFFERS:
-			r.doubtRunningSum()
-		case pb.Opinion_CANNOT_TELL:
 		}
 	}
 	return false
+}
+
+// weigh reports whether an opinion confirms some grants.
+func (r *Replica) weigh(o opinion) bool {
+	if o.Stance == pb.Opinion_DIFFERS {
+		r.doubtRunningSum()
+	}
+	return o.Stance == pb.Opinion_AGREES
 }
 
 // doubtRunningSum has the running checksums compared, unless the last such comparison may still await its verdict.
@@ -104,8 +106,8 @@ func (r *Replica) doubtRunningSum() {
 	}
 }
 
-// stanceOnGrants takes equal running checksums as proof for the live keys. For the sealed ones this replica may have taken the leader's word.
-func (r *Replica) stanceOnGrants(ctx context.Context, index uint64, g *pb.Grants) pb.Opinion_Stance {
+// stanceOnBatches takes equal running checksums as proof for the live keys. For the sealed ones this replica may have taken the leader's word.
+func (r *Replica) stanceOnBatches(index uint64, g *pb.Grants) pb.Opinion_Stance {
 	switch runningSum, kept := r.runningSums.at(index); {
 	case !kept:
 		return pb.Opinion_CANNOT_TELL
@@ -113,6 +115,14 @@ func (r *Replica) stanceOnGrants(ctx context.Context, index uint64, g *pb.Grants
 		return pb.Opinion_DIFFERS
 	case g.BatchedFrom != 0 && g.BatchedFrom <= r.state.ChecksFindingsAfter():
 		return pb.Opinion_CANNOT_TELL
+	}
+	return pb.Opinion_AGREES
+}
+
+// stanceOnGrants also reads the sealed keys for the lone ones.
+func (r *Replica) stanceOnGrants(ctx context.Context, index uint64, g *pb.Grants) pb.Opinion_Stance {
+	if stance := r.stanceOnBatches(index, g); stance != pb.Opinion_AGREES {
+		return stance
 	}
 	for _, claimant := range g.Lone {
 		switch may, err := r.state.MayHold(ctx, claimant); {

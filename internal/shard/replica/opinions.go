@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -28,8 +29,22 @@ const (
 
 // questions are those that a leader has open.
 type questions struct {
-	// open holds a chan opinion for each id.
+	// open holds an asker for each id.
 	open sync.Map
+	// settler is the voter that agreed first when all were last asked about grants, or 0.
+	settler atomic.Uint64
+}
+
+// asker takes the opinions on one question, and does not wait.
+type asker interface{ hear(opinion) }
+
+type opinions chan opinion
+
+func (given opinions) hear(o opinion) {
+	select {
+	case given <- o:
+	default: // It will ask again.
+	}
 }
 
 type opinion struct {
@@ -46,15 +61,15 @@ func (r *Replica) otherVoters() []multiraft.NodeID {
 
 // opinionsOn yields each other voter's opinion, until all that are heard have given one, or ctx ends.
 // A sole survivor agrees with itself, or it could never be repaired.
-func (r *Replica) opinionsOn(ctx context.Context, q *pb.Question) iter.Seq[*pb.Opinion] {
-	return func(yield func(*pb.Opinion) bool) {
+func (r *Replica) opinionsOn(ctx context.Context, q *pb.Question) iter.Seq[opinion] {
+	return func(yield func(opinion) bool) {
 		awaited := r.otherVoters()
 		if len(awaited) == 0 {
-			yield(&pb.Opinion{Stance: pb.Opinion_AGREES, Misses: new(uint32(math.MaxInt32))})
+			yield(opinion{Opinion: &pb.Opinion{Stance: pb.Opinion_AGREES, Misses: new(uint32(math.MaxInt32))}})
 			return
 		}
 		q.Id, q.Shard = rand.Uint64(), r.shard
-		frame, given := pb.Encode(q), make(chan opinion, 2*len(awaited))
+		frame, given := pb.Encode(q), make(opinions, 2*len(awaited))
 		r.questions.open.Store(q.Id, given)
 		defer r.questions.open.Delete(q.Id)
 		ask := func() {
@@ -71,7 +86,7 @@ func (r *Replica) opinionsOn(ctx context.Context, q *pb.Question) iter.Seq[*pb.O
 				ask()
 			case o := <-given:
 				if i := slices.Index(awaited, o.of); i >= 0 {
-					if awaited = slices.Delete(awaited, i, i+1); !yield(o.Opinion) {
+					if awaited = slices.Delete(awaited, i, i+1); !yield(o) {
 						return
 					}
 				}
@@ -87,11 +102,8 @@ func (s *Set) HearOpinion(from multiraft.NodeID, frame []byte) {
 		return
 	}
 	if r := s.Get(given.Shard); r != nil {
-		if asker, waits := r.questions.open.Load(given.Id); waits {
-			select {
-			case asker.(chan opinion) <- opinion{given, from}:
-			default: // It will ask again.
-			}
+		if open, waits := r.questions.open.Load(given.Id); waits {
+			open.(asker).hear(opinion{given, from})
 		}
 	}
 }
@@ -109,6 +121,10 @@ func (s *Set) HearQuestion(frame []byte, reply func(frame []byte)) {
 	r := s.Get(q.Shard)
 	if r == nil || r.Outvoted(q.Shard) {
 		give(new(pb.Opinion))
+		return
+	}
+	if g := q.GetGrants(); g != nil && len(g.Lone) == 0 {
+		r.opineFromMemory(parkedQuestion{q, give})
 		return
 	}
 	select {

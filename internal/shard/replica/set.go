@@ -89,7 +89,7 @@ type Config struct {
 	Deliver func(outboxItems *pb.OutboxItems, done func(*pb.Result))
 	// TellSenders takes refusals to the shards of their messages' senders, and returns those to try again. It may be nil.
 	TellSenders func(context.Context, []*tesselv1.RefusedMessage) (later map[*tesselv1.RefusedMessage]bool)
-	// Submit takes a command to a shard of this site, and tries until it has a result.
+	// Submit takes a command to a shard of this site, and tries until it has a result. No step's result waits for that.
 	Submit func(shard uint32, command *pb.Command, done func(*pb.Result))
 	// Ask puts a query to the shard of its subject, which is of this site.
 	Ask func(context.Context, *pb.Query) (*pb.Answer, error)
