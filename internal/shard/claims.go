@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -19,9 +20,21 @@ type LoneClaim struct {
 	era                   uint64
 }
 
+// claimNamesBytes is that of a block which some claims' names share. One that waits keeps its block alive.
+const claimNamesBytes = 2 << 10
+
 // loneClaim copies the names, which may point into a batch.
-func loneClaim(q queue, outboxItem *pb.OutboxItem) LoneClaim {
-	names, key, id := q.from+q.to+outboxItem.GetClaim(), len(q.from), len(q.from)+len(q.to)
+func (u *unwrittenClaims) loneClaim(q queue, outboxItem *pb.OutboxItem) LoneClaim {
+	key, id := len(q.from), len(q.from)+len(q.to)
+	if size := id + len(outboxItem.GetClaim()); size > u.names.Cap()-u.names.Len() {
+		u.names.Reset()
+		u.names.Grow(max(size, claimNamesBytes))
+	}
+	start := u.names.Len()
+	u.names.WriteString(q.from)
+	u.names.WriteString(q.to)
+	u.names.WriteString(outboxItem.GetClaim())
+	names := u.names.String()[start:]
 	return LoneClaim{names[:key], names[key:id], names[id:], outboxItem.Position, outboxItem.Index, outboxItem.Era}
 }
 
@@ -68,6 +81,7 @@ type unwrittenClaims struct {
 	count     int
 	// spare has emptied lists, which are still in the processor's cache.
 	spare [][]unwrittenClaim
+	names strings.Builder
 }
 
 const mostSpareLists = 64

@@ -72,8 +72,10 @@ func (k rowKey) release(row *commitment.Record) rowKey {
 
 // hasRows is false for one that has folded, unless a key lists it.
 func hasRows(row *commitment.Record) bool {
-	return row != nil && (!isTransient(row) || isUnsettled(row) || listedKey(row) != "")
+	return row != nil && (!isFolded(row) || listedKey(row) != "")
 }
+
+func isFolded(row *commitment.Record) bool { return isTransient(row) && !isUnsettled(row) }
 
 func (k rowKey) deadline(row *commitment.Record) rowKey {
 	if !isUnsettled(row) || row.Commitment.Overdue {

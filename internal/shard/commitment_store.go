@@ -168,6 +168,9 @@ func (s *commitmentStore) writeRows(before, after *commitment.Record) {
 	if key := listedKey(after); key != listedKey(before) {
 		s.out.put(s.history.keys.place(keyRoom(), keyedTable.of(key).text(c.Subject).number(after.Ordinal)), id)
 	}
+	if before == nil && isFolded(after) {
+		return
+	}
 	s.out.moveIndex(keyRoom().opened(before), keyRoom().opened(after), id)
 	s.out.moveIndex(keyRoom().unsettled(before), keyRoom().unsettled(after), id)
 	s.out.moveIndex(keyRoom().release(before), keyRoom().release(after), nil)

@@ -68,16 +68,18 @@ type appliedLists struct {
 	hashes   []chain.Hash
 	appended []string
 	settled  []subject.Hash
+	claims   []LoneClaim
 }
 
 var spareLists = sync.Pool{New: func() any { return new(appliedLists) }}
 
-// Recycle lets a later call of Apply use the memory of Hashes, Appended and Settled. It need not be called.
+// Recycle lets a later call of Apply use the memory of Hashes, Appended, Settled and Claims. It need not be called.
 func (a *Applied) Recycle() {
 	if lists := a.lists; lists != nil {
 		clear(a.Appended)
-		lists.appended, lists.settled = a.Appended[:0], a.Settled[:0]
-		a.Hashes, a.Appended, a.Settled, a.lists = nil, nil, nil, nil
+		clear(a.Claims)
+		lists.appended, lists.settled, lists.claims = a.Appended[:0], a.Settled[:0], a.Claims[:0]
+		a.Hashes, a.Appended, a.Settled, a.Claims, a.lists = nil, nil, nil, nil, nil
 		spareLists.Put(lists)
 	}
 }
@@ -91,7 +93,7 @@ func roomFor(batches []*pb.Batch) Applied {
 	lists := spareLists.Get().(*appliedLists)
 	lists.hashes = slices.Grow(lists.hashes[:0], commands)[:commands]
 	a := Applied{Results: make([][]*pb.Result, len(batches)), Hashes: make([][]chain.Hash, len(batches)), RunningSums: make([]uint64, len(batches))}
-	a.lists, a.Appended, a.Settled = lists, slices.Grow(lists.appended, commands), lists.settled
+	a.lists, a.Appended, a.Settled, a.Claims = lists, slices.Grow(lists.appended, commands), lists.settled, lists.claims
 	results, hashes := make([]*pb.Result, commands), lists.hashes
 	for i, batch := range batches {
 		n := len(batch.GetCommands())

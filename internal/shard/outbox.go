@@ -162,7 +162,7 @@ func (ob *outboxStore) extendQueue(h *head, q queue, outboxItem *pb.OutboxItem) 
 	ends := ob.ends(h, q)
 	switch {
 	case ends == nil && outboxItem.GetClaim() != "":
-		claim := loneClaim(q, outboxItem)
+		claim := ob.claims.loneClaim(q, outboxItem)
 		if ob.applied.Claims = append(ob.applied.Claims, claim); ob.defers() {
 			ob.claims.add(h, claim)
 			return

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -150,6 +151,9 @@ func (f *follower) followSome(t *Shard, commands []followed) []followed {
 	for ; len(commands) > 0 && len(steps) < fetchedAtOnce && other == nil; commands = commands[1:] {
 		if len(commands) > commandsAhead {
 			prefetch.Bytes(commands[commandsAhead].command)
+		}
+		if shard.IsClaims(commands[0].command) {
+			continue
 		}
 		next := &f.steps[len(steps)]
 		if next.Step = next.stepRoom.Decode(commands[0].command); next.Step == nil {
