@@ -27,6 +27,13 @@ const (
 	recompareAfter     = 15 * time.Second
 )
 
+// Each generation costs four files, a write-back and a filter for every claim to try. So a shard that fills one
+// within cutEvery of its last cut lets it grow, up to busyGenerations times the size.
+const (
+	cutEvery        = 5 * time.Second
+	busyGenerations = 3
+)
+
 // keyWork is what sealing keys remembers of one replica.
 type keyWork struct {
 	*replica.Replica
@@ -37,6 +44,7 @@ type keyWork struct {
 	// filtered is how the shard stood when its filters were last loaded.
 	filtered                    standing
 	notBefore, compareNotBefore time.Duration
+	cutNotBefore                time.Duration
 }
 
 // offer is files that this server has made, and that the log may come to name.
@@ -97,7 +105,7 @@ func (k *Keeper) loadFilters(w *keyWork) {
 }
 
 func (k *Keeper) nextKeyStep(ctx context.Context, w *keyWork, leads bool) (*pb.KeyStep, error) {
-	g, most := w.State().KeyGenerations(), k.Store.GenerationRows()
+	g, most, now := w.State().KeyGenerations(), k.Store.GenerationRows(), k.Clock.Uptime()
 	if err := cmp.Or(k.offerCut(ctx, w, g), k.offerMerged(ctx, w)); err != nil || !leads {
 		return nil, err
 	}
@@ -106,7 +114,10 @@ func (k *Keeper) nextKeyStep(ctx context.Context, w *keyWork, leads bool) (*pb.K
 		return w.cut.keys.Seal(), nil
 	case k.enoughHave(ctx, w, &w.merged, func(string) bool { return true }):
 		return &pb.KeyStep{Step: &pb.KeyStep_Merged{Merged: store.Seal(w.merged.files[0])}}, nil
-	case g.Open == 0 && w.hasKeys(), g.Rows >= most && !g.AwaitsSeal():
+	case g.Open == 0 && w.hasKeys(), !g.AwaitsSeal() && (g.Rows >= most && now >= w.cutNotBefore || g.Rows >= busyGenerations*most):
+		if g.Open > 0 && !g.Sheds() {
+			w.cutNotBefore = now + cutEvery
+		}
 		return &pb.KeyStep{Step: &pb.KeyStep_Cut{Cut: &pb.KeyCut{Generation: g.Open, Id: rand.Uint64()}}}, nil
 	case g.Rows < most && g.Sheds():
 		return &pb.KeyStep{Step: &pb.KeyStep_Shed{Shed: true}}, k.sealing.pay(ctx, segment.PauseBytes)
