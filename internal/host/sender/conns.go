@@ -56,6 +56,9 @@ type conn struct {
 	limit   io.LimitedReader
 	reader  *bufio.Reader
 	request []byte
+	// unwritten says why the request was not all written, and rest will say so of a large body.
+	unwritten error
+	rest      <-chan error
 	// system is the last id that a plain reply stated, which spares a copy of the next.
 	system string
 	// resets is as in resetOnClose.

@@ -26,6 +26,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 const (
@@ -157,12 +158,11 @@ func (e *Endpoint) Post(ctx context.Context, request *Request) (answer Reply, se
 		return Reply{}, false, err
 	}
 	defer func() { e.noteAnswer(answer) }()
-	c, deadline, err := e.ready(ctx)
+	c, deadline, err := e.send(ctx, request)
 	if err != nil {
 		return Reply{}, false, err
 	}
-	c.resetOnClose(true)
-	answer, reusable, err := c.exchange(e.appendHead(c.request[:0], request), request.Body, e.terse)
+	answer, reusable, err := c.finish(e.terse)
 	sent = err == nil || !c.turnedAway(err)
 	switch {
 	case reusable && ctx.Err() == nil:
@@ -189,18 +189,19 @@ type brokenExchange struct {
 func (b *brokenExchange) Error() string { return b.stage + ": " + b.cause.Error() }
 func (b *brokenExchange) Unwrap() error { return b.cause }
 
-// ready returns a connection on which the first byte may leave now, and the time by which the exchange must end.
-func (e *Endpoint) ready(ctx context.Context) (*conn, time.Time, error) {
+// send returns the connection on which it has begun to write a request, and the time by which the exchange must end. With an error, nothing has left.
+func (e *Endpoint) send(ctx context.Context, request *Request) (*conn, time.Time, error) {
 	connectBy := time.Now().Add(e.timeout)
 	for {
 		c, err := e.take(ctx, connectBy)
 		if err != nil {
 			return nil, time.Time{}, err
 		}
+		c.request = e.appendHead(c.request[:0], request)
 		// Connecting may have outlasted the lease, or the commitment may have been cancelled meanwhile.
 		err = cmp.Or(kind.CheckLease(ctx), ctx.Err())
 		deadline := time.Now().Add(e.timeout)
-		if err == nil && c.SetDeadline(deadline) == nil && c.endWith(ctx) && c.sound() {
+		if err == nil && c.SetDeadline(deadline) == nil && c.endWith(ctx) && c.beginIfSound(request.Body) {
 			return c, deadline, nil
 		}
 		c.resetOnClose(false)
@@ -256,26 +257,41 @@ func appendEscaped(to []byte, text string) []byte {
 	return to
 }
 
-// exchange writes a request and reads its reply. A target may answer before it has read all of a request.
+// beginIfSound is begin for a call, unless the connection cannot carry one.
+func (c *conn) beginIfSound(body []byte) (begun bool) {
+	env.Ask(c.socket, func() (awaitsReply bool) {
+		if begun = c.sound(); !begun {
+			return false
+		}
+		c.resetOnClose(true)
+		c.begin(body)
+		// After its handshake, TLS may have had more to say.
+		return c.unwritten == nil && c.rest == nil && (c.Conn == c.socket || !c.idleSince.IsZero())
+	})
+	return begun
+}
+
+// begin writes the head in c.request, and a body, or starts to if that is large.
+func (c *conn) begin(body []byte) {
+	if c.rest = nil; len(body) <= smallBody {
+		c.request, body = append(c.request, body...), nil
+	}
+	if _, c.unwritten = c.Write(c.request); c.unwritten == nil && body != nil {
+		c.rest = c.writeAside(body)
+	}
+}
+
+// finish reads the reply. A target may answer before it has read all of a request.
 // If it refuses, the rest is not needed. If it accepts, that counts only once the rest has reached it.
-func (c *conn) exchange(head, body []byte, terse bool) (_ Reply, reusable bool, _ error) {
-	if len(body) <= smallBody {
-		head, body = append(head, body...), nil
-		c.request = head
-	}
-	var rest <-chan error
-	_, unwritten := c.Write(head)
-	if unwritten == nil && body != nil {
-		rest = c.writeAside(body)
-	}
+func (c *conn) finish(terse bool) (_ Reply, reusable bool, _ error) {
 	answer, reusable, err := c.readReply(terse)
 	if err != nil || answer.Ending() != kind.Done {
 		return answer, false, err // It may have left the body unread, and close because of that.
 	}
-	if rest != nil {
-		unwritten = <-rest
+	if c.rest != nil {
+		c.unwritten = <-c.rest
 	}
-	if err = unwritten; err == nil {
+	if err = c.unwritten; err == nil {
 		err = c.awaitDelivery()
 	}
 	if err != nil {

@@ -88,7 +88,9 @@ func (e *Endpoint) confirmSystem(ctx context.Context) error {
 	if err := c.SetDeadline(deadline); err != nil || !c.endWith(ctx) {
 		return cmp.Or(err, ctx.Err())
 	}
-	answer, _, err := c.exchange(fmt.Appendf(nil, "%s%s\r\n", http.MethodOptions, bytes.TrimPrefix(e.head, []byte(http.MethodPost))), nil, false)
+	c.request = fmt.Appendf(c.request[:0], "%s%s\r\n", http.MethodOptions, bytes.TrimPrefix(e.head, []byte(http.MethodPost)))
+	c.begin(nil)
+	answer, _, err := c.finish(false)
 	if e.noteAnswer(answer); err == nil {
 		err = e.Stranger(answer)
 	}

@@ -54,6 +54,17 @@ func Readable(conn net.Conn) bool {
 	return peeks && peeker.Readable()
 }
 
+// Ask calls send, and if that returns true it then waits until something comes, or the connection fails. That spares
+// the read that would find nothing. It may miss what came before send, so send must first see that nothing is Readable.
+// It may also return early, and so the caller reads as usual.
+func Ask(conn net.Conn, send func() (awaitsReply bool)) {
+	if asker, asks := conn.(interface{ Ask(func() bool) }); asks {
+		asker.Ask(send)
+	} else {
+		send()
+	}
+}
+
 // Unread is Readable for the socket under any wrappers that have a NetConn method. It tells a reader that is late from a peer that is silent.
 func Unread(conn net.Conn) bool {
 	if wrapper, wraps := conn.(interface{ NetConn() net.Conn }); wraps {

@@ -81,6 +81,21 @@ func (s socket) WriteNow(data []byte) (written int) {
 	return written
 }
 
+func (s socket) Ask(send func() bool) {
+	sent := false
+	// The poller forgets earlier events as a read begins, so the sending must be within that.
+	_ = s.raw.Read(func(uintptr) (done bool) {
+		if sent {
+			return true
+		}
+		sent = true
+		return !send()
+	})
+	if !sent { // It is closed or past its deadline, which send will find.
+		send()
+	}
+}
+
 func (s socket) Readable() bool {
 	errno := unix.EINTR
 	_ = s.raw.Control(func(fd uintptr) { // A socket that is closed counts as readable.

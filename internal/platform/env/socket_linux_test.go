@@ -61,3 +61,26 @@ func TestASocketFailsAsAConnectionDoes(t *testing.T) {
 	_, err = far.Read(make([]byte, 1))
 	require.ErrorIs(t, err, net.ErrClosed)
 }
+
+func TestAskingWaitsForTheReplyOrTheEnd(t *testing.T) {
+	near, far := connected(t)
+	go func() { _, _ = io.Copy(far, far) }()
+	send := func() bool {
+		_, err := near.Write([]byte("a"))
+		return err == nil
+	}
+	for !near.Readable() { // It may return early.
+		Ask(near, send)
+	}
+	_, err := near.Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	Ask(near, func() bool { return far.Close() == nil })
+	require.NoError(t, near.Close())
+	asked := false
+	Ask(near, func() bool {
+		asked = true
+		return true
+	})
+	require.True(t, asked, "only the sender can say that nothing was sent")
+}
