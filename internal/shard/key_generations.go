@@ -113,9 +113,7 @@ func (m *Machine) cutKeys(cut *pb.KeyCut) {
 		g.shedFrom = string(keyTables()[0])
 	}
 	g.Open, g.CutID, g.Rows = g.Open+1, cut.GetId(), 0
-	if !g.Sheds() { // Shedding moves rows past the filter.
-		m.keys.filter.begin(g.Open)
-	}
+	m.keys.filter.begin(g.Open)
 }
 
 func (m *Machine) sealKeys(seal *pb.KeySeal) {
@@ -176,6 +174,9 @@ func (m *Machine) shedKeys() {
 	})
 	for i, key := range keys {
 		m.remove(key)
+		if table(key[0]) != keyedTable {
+			m.keys.filter.add(g.Open, bitsOf(key))
+		}
 		m.put(g.place(keyRoom(), key), values[i])
 	}
 	g.shedFrom, g.Rows = next, g.Rows+rows
