@@ -118,6 +118,28 @@ func TestEitherFollowerConfirmsAtOnce(t *testing.T) {
 	})
 }
 
+func TestAFollowerThatFallsSilentHoldsUpOneGrantBriefly(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		leader := s.AwaitHealth().Shards[0].Leader
+		timed := func(key string) time.Duration {
+			began := time.Now()
+			require.True(t, isGranted(s, leader, shardtest.Claims(claimInShardZero(key, "first"))))
+			return time.Since(began)
+		}
+		timed("to choose a follower")
+		var longest time.Duration
+		for _, silent := range slices.DeleteFunc(s.Servers(), func(name string) bool { return name == leader }) {
+			s.Net.CutBoth(silent, fault.Anyone)
+			longest = max(longest, timed(silent+"-first"))
+			require.Less(t, timed(silent+"-next"), 15*time.Millisecond, "it should ask the one that answered")
+			s.Net.HealAll()
+			s.AwaitHealth()
+			time.Sleep(time.Second)
+		}
+		require.Less(t, longest, 30*time.Millisecond)
+	})
+}
+
 func TestAFaultyFollowerHoldsUpNoGrantAndPlantsNoAnswer(t *testing.T) {
 	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, _ *nodetest.Load) {
 		leader := s.AwaitHealth().Shards[0].Leader

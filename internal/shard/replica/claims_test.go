@@ -60,16 +60,18 @@ func (c *claimant) ready() (keys []string) {
 func TestClaimsLeaveAtOnceUntilTheyMustWaitAndThenTogether(t *testing.T) {
 	c := newClaimant(shard.BatchFormat)
 	c.claim("a", "b", "c", "d")
-	require.Equal(t, [][]string{{"a"}, {"b"}}, c.batches)
+	require.Equal(t, [][]string{{"a"}}, c.batches)
 	c.answers[0](&pb.Result{Granted: []bool{true}})
-	require.Equal(t, []string{"c", "d"}, c.batches[2])
-	for i := range mostClaimsInBatch + 1 {
+	require.Equal(t, []string{"b", "c", "d"}, c.batches[1])
+	const large = claimBatchesAtOnce - 1
+	for i := range large*largeBatchOfClaims + mostClaimsInBatch + largeBatchOfClaims {
 		c.claim(fmt.Sprint(i))
 	}
+	require.Len(t, c.batches, 2+large, "a large batch waits for no answer, while few are under way")
 	c.answers[1](nil)
 	c.answers[2](nil)
-	require.Len(t, c.batches[3], mostClaimsInBatch)
-	require.Len(t, c.batches[4], 1)
+	require.Len(t, c.batches[2+large], mostClaimsInBatch)
+	require.Len(t, c.batches[3+large], largeBatchOfClaims)
 }
 
 func TestAQueueIsForgottenOnlyIfItsOneClaimWasGranted(t *testing.T) {
@@ -77,8 +79,7 @@ func TestAQueueIsForgottenOnlyIfItsOneClaimWasGranted(t *testing.T) {
 	c.claim("refused", "granted", "taken", "given up")
 	c.add([]shard.Queue{{From: claimer, Key: "given up"}})
 	c.answers[0](&pb.Result{Verdict: pb.Verdict_REFUSED})
-	c.answers[1](&pb.Result{Granted: []bool{true}})
-	c.answers[2](&pb.Result{Granted: []bool{false, true}})
+	c.answers[1](&pb.Result{Granted: []bool{true, false, true}})
 	require.Equal(t, []string{"granted", "given up"}, c.offered)
 	require.Equal(t, []string{"refused", "taken", "given up"}, c.ready())
 	require.Len(t, c.queues, 3)
