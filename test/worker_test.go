@@ -68,7 +68,7 @@ func work(args []string) {
 	if err := errors.Join(loadErr, bindErr); err != nil {
 		log.Fatal(err)
 	}
-	log.Fatal(worker.Run(context.Background(), settings, kind, vehicles, boundWashes()))
+	log.Fatal(worker.Run(context.Background(), settings, kind, vehicles, boundBlocks(), boundWashes()))
 }
 
 // servePads is a server's main function. Its arguments are: --config PATH.
@@ -80,7 +80,7 @@ func servePads(args []string) {
 	if err := errors.Join(loadErr, bindErr); err != nil {
 		log.Fatal(err)
 	}
-	log.Fatal(server.Run(context.Background(), settings, kind, vehicles, boundTrucks()))
+	log.Fatal(server.Run(context.Background(), settings, kind, vehicles, boundBlocks(), boundTrucks()))
 }
 
 func askCrane(ctx context.Context, url, key, proof string) error {
