@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/platform/deepcopy"
 )
 
 // EventType is the handle of a kind's event, whose data is an E.
@@ -16,12 +17,26 @@ func Event[S, E any](k *Kind[S], name string, apply func(state *S, event E), opt
 	if apply == nil {
 		k.must(fmt.Errorf("%s has no apply function", s))
 	}
-	register(k, k.events, s, func(state *S, stored *tesselv1.Event) error {
+	copyOf := deepcopy.For[E]()
+	register(k, k.events, s, func(state, twin *S, stored *tesselv1.Event) error {
 		event, err := s.read(stored.Version, stored.Data)
-		if err == nil {
-			apply(state, event)
+		if err != nil {
+			return err
 		}
-		return err
+		if twin == nil {
+			apply(state, event)
+			return nil
+		}
+		// A state may keep parts of its event, so a twin needs one of its own.
+		var own E
+		if copyOf != nil && !s.binary && stored.Version == s.version {
+			own = copyOf(event)
+		} else if own, err = s.read(stored.Version, stored.Data); err != nil {
+			return err
+		}
+		apply(state, event)
+		apply(twin, own)
+		return nil
 	})
 	return &EventType[E]{s}
 }

@@ -14,7 +14,7 @@ import (
 type Kind[S any] struct {
 	name      string
 	snapshots *schema[S]
-	events    map[string]func(*S, *tesselv1.Event) error
+	events    map[string]func(state, twin *S, event *tesselv1.Event) error
 	commands  map[string]func(*Decision, *S) error
 	// internal has the names of the commands that callers may not send.
 	internal  []string
@@ -41,7 +41,7 @@ type Kind[S any] struct {
 func Define[S any](name string, options ...Option) *Kind[S] {
 	k := &Kind[S]{
 		name:     name,
-		events:   map[string]func(*S, *tesselv1.Event) error{},
+		events:   map[string]func(state, twin *S, event *tesselv1.Event) error{},
 		commands: map[string]func(*Decision, *S) error{},
 		actions:  map[string]actionHandlers[S]{},
 		answers:  map[kind.AnswerHandler]func(*Decision, *S) error{},

@@ -108,10 +108,7 @@ func (s *state[S]) Apply(_ uint64, event *tesselv1.Event) error {
 	if apply == nil {
 		return fmt.Errorf("kind %q has no event %q", s.kind.name, event.Type)
 	}
-	if err := apply(&s.value, event); err != nil || s.guard.twin == nil {
-		return err
-	}
-	return apply(s.guard.twin, event)
+	return apply(&s.value, s.guard.twin, event)
 }
 
 func (s *state[S]) Snapshot() (uint32, []byte, error) {

@@ -2,6 +2,7 @@ package tessel
 
 import (
 	"bytes"
+	"reflect"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
@@ -63,16 +64,19 @@ func (s *state[S]) makeTwin() {
 // encode gives the state as its events alone have made it.
 func (s *state[S]) encode() ([]byte, error) {
 	k, g := s.kind, &s.guard
-	live, err := k.snapshots.encode(&s.value)
 	if g.twin == nil {
-		return live, err
+		return k.snapshots.encode(&s.value)
 	}
 	data, twinErr := k.snapshots.encode(g.twin)
-	if twinErr == nil && (err != nil || !bytes.Equal(live, data) && !k.sameState(live, data)) {
+	// This is far cheaper than a second encoding, whose patches would also come in another order. What is unprintable may be other goroutines'.
+	if twinErr != nil || !k.unprintable && reflect.DeepEqual(&s.value, g.twin) {
+		return data, twinErr
+	}
+	if live, err := k.snapshots.encode(&s.value); err != nil || !bytes.Equal(live, data) && !k.sameState(live, data) {
 		s.value, *g = *g.twin, tamperGuard[S]{caught: true}
 		k.tampers.Store(true)
 	}
-	return data, twinErr
+	return data, nil
 }
 
 // Copies implements kind.Twinned.

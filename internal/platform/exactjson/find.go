@@ -40,14 +40,14 @@ func findPatches(pointer reflect.Value) ([]patch, error) {
 	return slices.Concat(f.values, shares, f.keys), err
 }
 
-func (f *finder) fail(at *runningSum, why error) {
+func (f *finder) fail(at *trail, why error) {
 	if f.err == nil {
 		p, _ := at.path()
 		f.err = fmt.Errorf("the value at %q cannot be kept whole: %w", p, why)
 	}
 }
 
-func (f *finder) note(list *[]patch, at *runningSum, p *patch) {
+func (f *finder) note(list *[]patch, at *trail, p *patch) {
 	var err error
 	if p.At, err = at.path(); err != nil {
 		f.fail(at.parent, err)
@@ -55,7 +55,7 @@ func (f *finder) note(list *[]patch, at *runningSum, p *patch) {
 	*list = append(*list, *p)
 }
 
-func (f *finder) noteWhole(v reflect.Value, at *runningSum) {
+func (f *finder) noteWhole(v reflect.Value, at *trail) {
 	data, err := json.Marshal(addressable(v).Addr().Interface())
 	if err != nil {
 		f.fail(at, err)
@@ -64,7 +64,7 @@ func (f *finder) noteWhole(v reflect.Value, at *runningSum) {
 }
 
 // walk visits v. omitEmpty says that JSON may leave it out.
-func (f *finder) walk(v reflect.Value, at *runningSum, omitEmpty bool) {
+func (f *finder) walk(v reflect.Value, at *trail, omitEmpty bool) {
 	if f.noteRoom(v, at); !f.regions.add(v, at) {
 		return
 	}
@@ -73,7 +73,7 @@ func (f *finder) walk(v reflect.Value, at *runningSum, omitEmpty bool) {
 	}
 	switch t := v.Type(); {
 	case t.Kind() == reflect.Pointer && !v.IsNil():
-		inner := &runningSum{parent: at, name: deref}
+		inner := &trail{parent: at, name: deref}
 		if null := isNull(v.Elem()); null || omitEmpty && v.Elem().IsZero() {
 			f.note(&f.values, inner, &patch{Null: null})
 		}
@@ -82,22 +82,22 @@ func (f *finder) walk(v reflect.Value, at *runningSum, omitEmpty bool) {
 		for _, member := range fieldsOf(t) {
 			value := v.FieldByIndex(member.index)
 			if member.omitted(value) {
-				f.noteWhole(value, &runningSum{parent: at, name: member.name})
+				f.noteWhole(value, &trail{parent: at, name: member.name})
 			}
-			f.visit(value, runningSum{parent: at, name: member.name}, member.omitEmpty)
+			f.visit(value, trail{parent: at, name: member.name}, member.omitEmpty)
 		}
 	case encodesItself(t), isBytes(t):
 	case t.Kind() == reflect.Slice, t.Kind() == reflect.Array:
 		for i := range v.Len() {
-			f.visit(v.Index(i), runningSum{parent: at, index: i}, false)
+			f.visit(v.Index(i), trail{parent: at, index: i}, false)
 		}
 	case t.Kind() == reflect.Map:
 		f.walkMap(v, at)
 	}
 }
 
-// visit spares plain values, which most are, the allocation of a running checksum.
-func (f *finder) visit(v reflect.Value, at runningSum, omitEmpty bool) {
+// visit spares plain values, which most are, the allocation of a trail.
+func (f *finder) visit(v reflect.Value, at trail, omitEmpty bool) {
 	if !isPlain(v) {
 		kept := at
 		f.walk(v, &kept, omitEmpty)
@@ -134,13 +134,13 @@ func isPlain(v reflect.Value) bool {
 	return true
 }
 
-func (f *finder) walkMap(m reflect.Value, at *runningSum) {
+func (f *finder) walkMap(m reflect.Value, at *trail) {
 	mended := false
 	for key, entry := range m.Seq2() {
-		f.visit(entry, runningSum{parent: at, key: key}, false)
+		f.visit(entry, trail{parent: at, key: key}, false)
 		if p := f.keyLoss(key, at); p != nil {
 			p.Key, mended = true, true
-			f.note(&f.keys, &runningSum{parent: at, key: key}, p)
+			f.note(&f.keys, &trail{parent: at, key: key}, p)
 		}
 	}
 	if !mended {
@@ -173,7 +173,7 @@ func reread(key reflect.Value) (reflect.Value, error) {
 }
 
 // checkKeysStayApart fails if a key would take another's place, before it is mended or after.
-func (f *finder) checkKeysStayApart(m reflect.Value, at *runningSum) {
+func (f *finder) checkKeysStayApart(m reflect.Value, at *trail) {
 	taken := map[string]bool{}
 	for key := range m.Seq() {
 		again, err := reread(key)
@@ -189,7 +189,7 @@ func (f *finder) checkKeysStayApart(m reflect.Value, at *runningSum) {
 }
 
 // keyLoss also fails unless the mended key would be equal to this one.
-func (f *finder) keyLoss(key reflect.Value, at *runningSum) *patch {
+func (f *finder) keyLoss(key reflect.Value, at *trail) *patch {
 	if inner := key; wraps(inner.Type()) {
 		for wraps(inner.Type()) {
 			inner = inner.Field(0)
@@ -226,7 +226,7 @@ func wraps(t reflect.Type) bool {
 }
 
 // loss returns what JSON loses of v itself, as against of the values in it, or nil.
-func (f *finder) loss(v reflect.Value, at *runningSum, omitEmpty bool) *patch {
+func (f *finder) loss(v reflect.Value, at *trail, omitEmpty bool) *patch {
 	switch t, kind := v.Type(), v.Kind(); {
 	case t == timeType:
 		if c := clockOf(v.Interface().(time.Time)); c != nil {

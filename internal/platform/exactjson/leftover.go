@@ -17,7 +17,7 @@ const leftoverStep = `"leftover `
 // room is what lies past a slice's length, up to the last element that is not zero.
 type room struct {
 	elements reflect.Value
-	of       *runningSum
+	of       *trail
 }
 
 func withoutZerosAtEnd(slice reflect.Value, from, to int) (_ reflect.Value, found bool) {
@@ -30,7 +30,7 @@ func withoutZerosAtEnd(slice reflect.Value, from, to int) (_ reflect.Value, foun
 	return slice.Slice3(from, to, to).Convert(reflect.SliceOf(slice.Type().Elem())), true
 }
 
-func (f *finder) noteRoom(v reflect.Value, at *runningSum) {
+func (f *finder) noteRoom(v reflect.Value, at *trail) {
 	if v.Kind() != reflect.Slice || v.Len() == v.Cap() || v.Type().Elem().Size() == 0 || encodesItself(v.Type()) && !isBytes(v.Type()) {
 		return
 	}
@@ -61,9 +61,9 @@ func (f *finder) walkLeftovers() {
 	}
 }
 
-func (f *finder) walkLeftover(run reflect.Value, of *runningSum) {
+func (f *finder) walkLeftover(run reflect.Value, of *trail) {
 	f.leftovers++
-	at := &runningSum{name: leftoverStep + strconv.Itoa(f.leftovers)}
+	at := &trail{name: leftoverStep + strconv.Itoa(f.leftovers)}
 	owner, err := of.path()
 	if err != nil {
 		f.fail(nil, err)

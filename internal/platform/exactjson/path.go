@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"unicode/utf8"
 )
 
 // path leads from the root to a value. A step is a field's JSON name, an index, a
@@ -72,8 +73,17 @@ func fieldsOf(t reflect.Type) []field {
 
 var nothing = reflect.ValueOf(struct{}{})
 
-// keyText and parseKey leave the rules for keys to encoding/json.
+// keyText and parseKey leave the rules for all but the plainest keys to encoding/json.
 func keyText(key reflect.Value) (string, error) {
+	switch {
+	case encodesItself(key.Type()):
+	case key.Kind() == reflect.String && utf8.ValidString(key.String()):
+		return key.String(), nil
+	case key.CanInt():
+		return strconv.FormatInt(key.Int(), 10), nil
+	case key.CanUint():
+		return strconv.FormatUint(key.Uint(), 10), nil
+	}
 	one := reflect.MakeMap(reflect.MapOf(key.Type(), nothing.Type()))
 	one.SetMapIndex(key, nothing)
 	data, err := json.Marshal(one.Interface())
@@ -148,15 +158,15 @@ func addressable(v reflect.Value) reflect.Value {
 	return copied
 }
 
-// runningSum is a path while it is being walked. Most are never needed, so its steps are written out only on demand.
-type runningSum struct {
-	parent *runningSum
+// trail is a path while it is being walked. Most are never needed, so its steps are written out only on demand.
+type trail struct {
+	parent *trail
 	name   string
 	index  int
 	key    reflect.Value
 }
 
-func (t *runningSum) path() (p path, err error) {
+func (t *trail) path() (p path, err error) {
 	for ; t != nil; t = t.parent {
 		step := t.name
 		if t.key.IsValid() {

@@ -38,12 +38,12 @@ type referred struct {
 
 // place is where a reference is. Only a slice has a capacity.
 type place struct {
-	at       *runningSum
+	at       *trail
 	capacity int
 }
 
 // add reports whether v's contents have yet to be visited.
-func (r *regions) add(v reflect.Value, at *runningSum) bool {
+func (r *regions) add(v reflect.Value, at *trail) bool {
 	var size uintptr
 	here := place{at: at}
 	switch v.Kind() {
