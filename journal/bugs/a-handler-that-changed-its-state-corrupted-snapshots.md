@@ -29,6 +29,8 @@ The decision stands, as if the handler had had a private copy. The host logs an 
 Hashing allocates nothing. A twin doubles its state's memory, which counts against the cache. The kind `log` pays nothing.
 Later, usual maps were [read without reflection](../the-host-as-a-state-machine.md#maps), and a step on a map of 16 took 6.9 to 7.9 µs.
 
+Those states had only numbers in their maps. With slices in them, [a twin cost five encodings](a-large-state-was-three-times-slower.md).
+
 **Not taken.**
 
 - A standby that compares each snapshot with its own state, which was the plan. It covers only busy subjects on servers with room, and the bad snapshot is saved by then.

@@ -1,0 +1,61 @@
+# What a key costs
+
+## Problem
+
+With [two entries](keys-in-two-entries.md), a keyed commitment still cost 1.75 times a plain one, and nobody knew where. These are profiles of three servers of four cores on one quiet machine, with 4,096 requests in flight: 103,000 plain commitments a second at 94 µs, and 61,000 keyed ones at 165.
+
+| The further µs, over three replicas | | What it was |
+| --- | --- | --- |
+| Granting | 7.3 | 4.8 went to looking for two rows in each live generation, in memory and on disk. Nearly none is there. |
+| Trying the sealed keys' filters | 2.8; about 7 after 40 s | Two rows in each of up to a dozen filters, one miss of the cache after another |
+| Sealing keys | 7.9; about 10 after 40 s | 2.1 was making four small files for each generation. Merging digests comes later. |
+| The claim in its outbox and its relay | 6.3 | |
+| The row that lists a commitment by its key | 2.3 | |
+| The host | 8.0 | A third turn, for the grant, and a larger second entry |
+| Links, Raft, the scheduler and new goroutines' stacks | 16 | 2,200 batches of claims and 900 questions a second from each server, each of about ten claims |
+| Standbys | 4.8 | The plain run was fast enough to turn them off. |
+| The same code on longer entries and colder caches | 16 | |
+
+The least that a key needs is one row written, hashed and sealed on each replica, and one more round: 4 µs in [the bare model](where-a-commitment-goes.md).
+
+## Bounds
+
+One build with switches, two runs each in turn, in µs. The builds without a confirmation are wrong, and only show what could be gained.
+
+| | µs | p99, ms |
+| --- | --- | --- |
+| As it was | 149, 158 | 145, 153 |
+| No confirmation | 135, 145 | 127, 127 |
+| Claims in a queue apart from steps | 148, 154 | 301, 128 |
+| That, and only one follower is asked | 152, 151 | 241, 203 |
+| Those, and six batches under way in place of two | 151, 149 | 180, 261 |
+| Those, and one batch under way | 142, 148 | 111, 115 |
+
+I had guessed that small batches were a quarter of the cost, from a profile on two cores for each server. At full speed they are under a tenth: the same number of rounds carries three times as much.
+
+## What was built
+
+| Change | Why this way |
+| --- | --- |
+| A filter of the live keys | The plan was a flat table in place of their rows. But checkpoints, copies, backups, comparisons and listings all read those rows, and the lookups were most of the cost. The filter has a fixed size, covers only generations that began since the machine was opened, and is never stored. |
+| A batch's filters are fetched together | It needs no change of format. Half the probes are for a denial's row. They could go if every such row had an owner's beside it, which rows from before format 7 do not promise. |
+| One follower confirms, with no goroutine at either end | The other goes on applying lazily. If the first is 15 ms late, both are asked as before, and the one that answers is asked first from then on. |
+| Claims have their own queue, and a small batch waits for the one before | The best row above. A plain step no longer waits behind a confirmation. |
+| A claim's names share a block, and its list is used again | |
+| A busy shard's generation grows to three times the size | A third of the files and write-backs, and nearly one level of merging fewer. A rebuilt server copies more live rows. |
+
+## The HTTP call
+
+A call cost 33 µs more than one in the process. 18 of them are the kernel's write and read, which on one machine include the target's end of the connection. 1.6 is the peek for a goodbye, and 1.4 the proof of delivery.
+The first read nearly always found nothing, so the sender now waits for the poller first. The peek and the write had to move inside that wait, since the poller forgets what came before it.
+
+The proof of delivery could be skipped for a request that fits one segment. That rests on the path's segment size, and on no target answering unasked, so it stays. Fewer calls into the kernel would take several calls in one request.
+
+## A shard that has had a loss
+
+Its keys still take three entries for good. Two ways out were weighed, and neither was built.
+
+- Trust its rows again once the loss is closed and swept. `spec/early.pml` has that as a planted bug: two commitments are in doubt under one key, the sweep gives it to one, and the other's denial passes for proof that its call never started.
+- Let its first grants start calls, but give no proof. That is safe, but each later crash would leave about twice the doubts, which an operator may have to rule on.
+
+The sound way is for an early release to record which loss its key's shard last named, and to believe only a proof that names the same. That needs a field in the release and in the verdict.
