@@ -103,7 +103,7 @@ func (t raftTransport) deliverTo(engine *atomic.Pointer[multiraft.Engine], other
 	})
 	t.mesh.Watch(func(name string) {
 		if e := engine.Load(); e != nil && t.mesh.Suspect(name) {
-			threads.Hurry()
+			threads.Rush()
 			e.Suspect()
 		}
 	})

@@ -38,6 +38,7 @@ type Roster struct {
 	view    atomic.Pointer[View]
 	changes syncx.Signal
 	calls   rollCalls
+	leads   newLeads
 
 	mu  sync.Mutex
 	own *pb.Presence
@@ -87,6 +88,10 @@ func (r *Roster) Watch() (*View, <-chan struct{}) {
 func (r *Roster) Announce(change func(*pb.Presence)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.announce(change)
+}
+
+func (r *Roster) announce(change func(*pb.Presence)) {
 	own := r.own.CloneVT()
 	change(own)
 
@@ -125,14 +130,41 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 // Lead announces that this process leads a group in a term, or with term 0 that it does not.
 func (r *Roster) Lead(group uint32, term uint64) {
 	threads.Hurry() // The group's subjects are about to move.
-	r.Announce(func(p *pb.Presence) {
-		if p.Leads == nil {
-			p.Leads = map[uint32]uint64{}
-		}
-		if p.Leads[group] = term; term == 0 {
-			delete(p.Leads, group)
-		}
-	})
+	// A failover brings many at once, and each view wakes dozens of goroutines on every server. So one caller announces for all that wait.
+	r.leads.add(group, term)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if terms := r.leads.take(); terms != nil {
+		r.announce(func(p *pb.Presence) {
+			if p.Leads == nil {
+				p.Leads = map[uint32]uint64{}
+			}
+			maps.Copy(p.Leads, terms)
+			maps.DeleteFunc(p.Leads, func(_ uint32, term uint64) bool { return term == 0 })
+		})
+	}
+}
+
+// newLeads has the terms that are yet to be announced, by group.
+type newLeads struct {
+	mu    sync.Mutex
+	terms map[uint32]uint64
+}
+
+func (l *newLeads) add(group uint32, term uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.terms == nil {
+		l.terms = map[uint32]uint64{}
+	}
+	l.terms[group] = term
+}
+
+func (l *newLeads) take() (terms map[uint32]uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	terms, l.terms = l.terms, nil
+	return terms
 }
 
 func (r *Roster) listen(old *View, own *pb.Presence) (heard map[string]Member, strangers []Member, suspects []string) {

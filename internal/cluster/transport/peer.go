@@ -51,6 +51,7 @@ type peer struct {
 	slack    slack // of its latest link
 
 	suspicion suspicion
+	wasSilent bool // at the last tick
 	wasBrisk  bool // its latest link was, at the last tick
 }
 

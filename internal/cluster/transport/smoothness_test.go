@@ -25,9 +25,9 @@ func (l *twoLinks) pass(span time.Duration, arrives ...bool) {
 		l.now += briskTick
 		for i := range l.peers {
 			p, before := &l.peers[i], l.peers[i]
-			p.smooth = l.holds(l.now)
+			l.inform(l.now, p)
 			p.pass(briskTick, arrives[i])
-			l.observe(l.now, &before, p, false)
+			l.observe(l.now, &before, p)
 		}
 	}
 }
@@ -54,4 +54,19 @@ func TestASurvivorsStallInAFailoverLeavesASiteSmooth(t *testing.T) {
 	l.pass(smoothPatience, false, false)
 	l.pass(briskTick, false, true)
 	require.True(t, l.holds(l.now))
+}
+
+func TestTheStallsOfAReturnDoNotSlowTheNextFailover(t *testing.T) {
+	l := settledLinks()
+	l.peers[0].settling = settleTime
+	l.noteReturn(l.now)
+	l.pass(briskTick, true, true)
+	require.Equal(t, leastPatience, l.peers[1].timeToSuspect(), "a return is rough")
+	l.pass(25*time.Millisecond, false, false)
+	l.pass(25*time.Millisecond, false, true)
+	l.pass(briskTick, true, true)
+	require.Greater(t, l.peers[0].timeToSuspect(), 80*time.Millisecond)
+	l.pass(3*time.Second, true, true)
+	require.Equal(t, smoothPatience, l.peers[0].timeToSuspect())
+	require.Equal(t, smoothPatience, l.peers[1].timeToSuspect())
 }

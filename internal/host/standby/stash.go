@@ -84,6 +84,7 @@ func (set *Set) writeStashes(files *warmfile.Folder) {
 	var records []byte
 	for set.stashedAt.Store(set.Clock.Now().Unix()); syncx.Sleep(set.Ctx, stashEvery); set.stashedAt.Store(set.Clock.Now().Unix()) {
 		for shard, t := range set.shards {
+			threads.GiveWay(set.Ctx)
 			t.stash.mu.Lock()
 			records, t.stash.records = t.stash.records, records[:0]
 			t.stash.mu.Unlock()

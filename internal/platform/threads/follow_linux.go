@@ -29,6 +29,8 @@ func Follow(ctx context.Context) {
 		return
 	}
 	defer owner.Unlock()
+	following.Store(true)
+	defer following.Store(false)
 	restore, watch := restorer(), newLookout()
 	most := runtime.GOMAXPROCS(0)
 	Hurry() // A start is urgent too, and libraries size themselves during it.

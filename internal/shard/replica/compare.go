@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -145,6 +146,7 @@ func (r *Replica) digest(index uint64, slice *pb.Slice) {
 		var digest *pb.Digest
 		if r.state.InspectLive(func(tables shard.Reader) (err error) {
 			viewed()
+			threads.GiveWay(r.tasks.Context())
 			digest, err = shard.Digest(tables, slice)
 			return err
 		}) == nil && r.tasks.Context().Err() == nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 )
 
 // These are bytes a second. At the least rate, a server's year of history is repaired in two days.
@@ -52,6 +53,7 @@ func (t *throttle) pay(ctx context.Context, bytes int) error {
 	} else {
 		runtime.Gosched()
 	}
+	threads.GiveWay(ctx)
 	return ctx.Err()
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 )
 
 // bounds are the sizes that decide when a store writes. Tests make them small.
@@ -120,6 +121,7 @@ func (s *Store) checkpointWhenCrowded() {
 		case <-s.memory.crowded:
 		}
 		for largest := s.claimLargest(); largest != nil; largest = s.claimLargest() {
+			threads.GiveWay(s.ended)
 			// A failure has ended the store, unless the shard was dropped.
 			_ = largest.Flush()
 			largest.claimed.Store(false)
