@@ -20,6 +20,8 @@ import (
 const (
 	firstReconnect = 20 * time.Millisecond
 	longReconnect  = time.Second
+	// urgentReconnect takes its place while calls wait for any link.
+	urgentReconnect = 200 * time.Millisecond
 )
 
 // link is one connection to a server, with its send stream.
@@ -114,13 +116,20 @@ func (c *Client) keepLinked(ctx context.Context, s *server) {
 		}
 		c.linksChanged()
 		c.evacuate(l)
+		pauses := syncx.Backoff{First: firstReconnect, Last: longReconnect}
+		if c.parked.Len() > 0 {
+			pauses.Last = urgentReconnect
+		}
 		c.unlock()
 
 		if l.conn != nil {
 			_ = l.conn.Close() // It fails only if closed twice.
 		}
-		if !syncx.Sleep(ctx, jitter(syncx.Backoff{First: firstReconnect, Last: longReconnect}.After(failures+1))) {
+		select {
+		case <-ctx.Done():
 			return
+		case <-s.returned:
+		case <-time.After(jitter(pauses.After(failures + 1))):
 		}
 	}
 }
