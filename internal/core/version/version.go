@@ -67,6 +67,8 @@ const (
 	CopiesBatches = 7
 	// PacksProposals is that a leader compresses a large entry of the log.
 	PacksProposals = 7
+	// NamesHeirs is that a shard's followers campaign in the order that evens out the leaders.
+	NamesHeirs = 7
 	// UsesSpares is that a step which only three of its shard's servers have is noted on a fourth.
 	UsesSpares = 7
 	// SavesVerdicts is that the site map says when a shard's replicas last decided without one of them.

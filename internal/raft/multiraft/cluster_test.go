@@ -41,6 +41,8 @@ type options struct {
 	oldMaps []NodeID
 	// crowded is Config.Crowded, and packs is Config.MayPack.
 	crowded, packs bool
+	// heirs has each server's Config.Heir, for every group.
+	heirs map[NodeID]NodeID
 	// founding, if set, runs before the servers that it leaves stopped are started.
 	founding func(*cluster)
 	seed     uint64
@@ -200,6 +202,7 @@ func (cl *cluster) open(id NodeID) *node {
 		ID: id, FS: n.hookedFS(), Dir: "/data/raft", Transport: n, LogBudget: cl.budget, CopyRate: cl.copyRate, Unused: n.unused,
 		Servers: func() []NodeID { return cl.site },
 		Crowded: func() bool { return cl.crowded },
+		Heir:    func(GroupID) NodeID { return cl.heirs[id] },
 		MayPack: func() bool { return cl.packs },
 		Spares:  func() Spares { return cl.spares(id) },
 		Log:     slog.New(slog.NewTextHandler(cl.t.Output(), nil)).With("node", id),

@@ -27,6 +27,8 @@ type election struct {
 	// lost is the last leader known, and lostTerm its term.
 	lost     NodeID
 	lostTerm uint64
+	// heir is from the last tick with a leader. It counts for one turn without one, since the voters may disagree on it.
+	heir NodeID
 	// ledSince is when the leader or term last changed, and heardAt when the leader last spoke.
 	ledSince, heardAt time.Duration
 	campaignAt        time.Duration
@@ -55,6 +57,9 @@ func (g *Group) preference() []NodeID {
 	}
 	turn := 1 + int(g.log.id)%(len(voters)-1)
 	order := slices.Concat(voters[:1], voters[turn:], voters[1:turn])
+	if heir := g.election.heir; slices.Contains(order, heir) {
+		order = append([]NodeID{heir}, except(order, heir)...)
+	}
 	if far := g.engine.config.Far; far != nil && slices.ContainsFunc(order, far) {
 		near := slices.DeleteFunc(slices.Clone(order), far)
 		return append(near, except(order, near...)...)
@@ -89,6 +94,9 @@ func (g *Group) planElection(previous Leadership) {
 		e.lost, e.lostTerm = previous.Leader, previous.Term
 	}
 	e.ledSince, e.heardAt, e.refused = now, now, false
+	if g.leadership.Leader != 0 {
+		e.heir = 0
+	}
 	switch {
 	case g.leadership.Leader != 0 || previous.Term == 0:
 	case previous.Leader == g.self:
@@ -143,6 +151,7 @@ func (g *Group) answerEarlyVote() {
 
 func (g *Group) pollElection(tick bool) {
 	g.checkLeader()
+	g.reviewHeir(tick)
 	if tick && g.leads() && g.givenUp() {
 		g.raiseTerm(g.log.term + 1)
 		g.handleReady()
@@ -152,6 +161,17 @@ func (g *Group) pollElection(tick bool) {
 		g.raft().Tick()
 	}
 	g.campaignIfDue()
+}
+
+func (g *Group) reviewHeir(tick bool) {
+	switch e, choose := &g.election, g.engine.config.Heir; {
+	case g.leadership.Leader == 0:
+		if g.engine.now-e.ledSince >= failoverTurn {
+			e.heir = 0
+		}
+	case tick && choose != nil:
+		e.heir = choose(g.log.id)
+	}
 }
 
 func (g *Group) campaignIfDue() {
@@ -209,7 +229,7 @@ func (g *Group) onVoteResponse(m *raftpb.Message) bool {
 		return m.GetReject() || g.engine.now >= g.election.yieldUntil
 	}
 	if m.GetReject() && m.GetTerm() == g.log.term {
-		g.election.refused = true
+		g.election.refused, g.election.heir = true, 0
 		g.election.campaignAt = g.engine.now + (g.rank()+1)*failoverTurn
 	}
 	return true

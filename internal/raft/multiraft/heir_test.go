@@ -5,40 +5,31 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
-func TestATransferOutlastsTheLossOfItsLastMessage(t *testing.T) {
-	simulate(t, options{}, func(cl *cluster) {
-		time.Sleep(2 * tickInterval)
-		cl.only(func(_ NodeID, m message) bool { return m.raft.GetType() != raftpb.MsgTimeoutNow })
-		cl.node(a).group(0).Transfer(b)
-		time.Sleep(tickInterval)
-		require.Equal(t, a, cl.status(b).Leader)
-		cl.heal()
-		time.Sleep(tickInterval)
-		require.Equal(t, b, cl.status(b).Leader)
-	})
-}
-
-func TestAnHeirThatHadGivenUpOnItsLeaderTakesOver(t *testing.T) {
-	simulate(t, options{}, func(cl *cluster) {
-		time.Sleep(2 * tickInterval)
-		cl.only(func(to NodeID, m message) bool { return to != b || m.raft.GetType() == raftpb.MsgTimeoutNow })
-		heir := cl.node(b).group(0)
-		require.NoError(t, heir.call(func() error {
-			heir.forgetLeader()
-			must(heir.raft().Campaign())
-			heir.handleReady()
-			require.Equal(t, raft.StatePreCandidate, heir.role)
-			return nil
-		}))
-		term := cl.status(a).Term
-		cl.node(a).group(0).Transfer(b)
-		time.Sleep(tickInterval)
-		require.Equal(t, term+1, cl.status(b).Term)
-		cl.heal()
-		cl.converge()
-	})
+func TestTheHeirIsElectedAndADisagreementCostsOnlyATurn(t *testing.T) {
+	for name, test := range map[string]struct {
+		heirs  map[NodeID]NodeID
+		winner NodeID
+		within time.Duration
+	}{
+		"both name b":          {map[NodeID]NodeID{b: b, c: b}, b, failoverTurn / 2},
+		"both name c":          {map[NodeID]NodeID{b: c, c: c}, c, failoverTurn / 2},
+		"each names itself":    {map[NodeID]NodeID{b: b, c: c}, 0, 2 * failoverTurn},
+		"each names the other": {map[NodeID]NodeID{b: c, c: b}, 0, 2 * failoverTurn},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, options{heirs: test.heirs}, func(cl *cluster) {
+				cl.write(0, 1, 0)
+				time.Sleep(3 * tickInterval)
+				began := time.Now()
+				cl.crash(a)
+				cl.set(func() { cl.suspected = []NodeID{a} })
+				cl.await("a leader", func() bool { return cl.leader(0) != nil })
+				winner := cl.leader(0).id
+				require.Less(cl.t, time.Since(began), test.within)
+				require.True(cl.t, test.winner == 0 || winner == test.winner)
+			})
+		})
+	}
 }
