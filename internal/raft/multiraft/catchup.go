@@ -14,7 +14,31 @@ const (
 	farBehind = 128 << 10
 	// A group that has saved nothing for catchUpPause is idle, or needs that follower.
 	catchUpPause = 50 * time.Millisecond
+	// Those entries are read on the loop, which every step waits for. So a pass stops reading after readSlice,
+	// and followers gain nothing while reading takes over one part in readShare of the time. See journal/a-gentle-return.md.
+	readSlice = 500 * time.Microsecond
+	readShare = 8
 )
+
+// readBudget is the loop's time for followers that are far behind.
+type readBudget struct {
+	inPass time.Duration
+	// paidUntil is when the reading so far has had its share.
+	paidUntil time.Time
+}
+
+func (b *readBudget) charge(began time.Time) {
+	took := time.Since(began)
+	if b.inPass += took; b.paidUntil.Before(began) {
+		b.paidUntil = began
+	}
+	// A debt of more would only hold back the next return.
+	if b.paidUntil = b.paidUntil.Add(took * readShare); b.paidUntil.Sub(began) > catchUpPause {
+		b.paidUntil = began.Add(catchUpPause)
+	}
+}
+
+func (b *readBudget) overdrawn() bool { return time.Until(b.paidUntil) > readSlice*readShare }
 
 // catchUp is a leader's allowance for followers that are far behind.
 type catchUp struct {
@@ -45,6 +69,9 @@ func (g *Group) catchUpAllowance(from uint64) (bytes int64, limited bool) {
 		if int64(saved-g.log.totalAt(from-1)) <= g.engine.homeStretch/groups {
 			rate = homeStretchRate
 		}
+		if g.engine.reading.overdrawn() {
+			rate = 0
+		}
 		earned := int64(saved-c.saved) + int64(min(now-c.savedAt, catchUpPause).Seconds()*rate)/groups
 		// What was saved before it asked for the first time is no part of the allowance.
 		if now-c.savedAt >= catchUpPause {
@@ -52,7 +79,10 @@ func (g *Group) catchUpAllowance(from uint64) (bytes int64, limited bool) {
 		}
 		c.bytes, c.saved, c.savedAt = min(c.bytes, farBehind)+earned*max(behind, 1), saved, now
 	}
-	return c.bytes, keepingUp > 0 && now-c.savedAt < catchUpPause
+	if bytes = c.bytes; g.engine.reading.inPass >= readSlice {
+		bytes = 0
+	}
+	return min(bytes, farBehind), keepingUp > 0 && now-c.savedAt < catchUpPause
 }
 
 // groupsCatchingUp is at least one. It is counted once for each poll.

@@ -56,6 +56,7 @@ type Engine struct {
 	groups map[GroupID]*Group
 	// catchingUp is as in groupsCatchingUp, at catchingUpAt.
 	catchingUp   int64
+	reading      readBudget
 	catchingUpAt time.Duration
 	// homeStretch is the constant, except in tests.
 	homeStretch int64

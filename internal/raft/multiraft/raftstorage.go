@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -44,6 +45,7 @@ func (s raftStorage) Entries(from, to, maxSize uint64) ([]*raftpb.Entry, error) 
 		return nil, nil
 	} else if limited {
 		maxSize = min(maxSize, uint64(allowance))
+		defer s.engine.reading.charge(time.Now())
 	}
 	var entries []*raftpb.Entry
 	before := s.log.totalAt(from - 1)
