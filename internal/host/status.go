@@ -79,3 +79,9 @@ func (h *Host) Reconsider(id string) bool {
 	h.Unreadables.Forget(id)
 	return true
 }
+
+// backlogWeight is that of about 1,500 small requests. A calm host has a tenth of it.
+const backlogWeight = 1 << 20
+
+// Backlogged reports whether many requests wait for their answers. It is cheap.
+func (h *Host) Backlogged() bool { return h.queued.Load() >= backlogWeight }

@@ -196,7 +196,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 		}
 	}
 	n.mesh = transport.New(transport.Config{
-		Cluster: cfg.meshName(), OtherCluster: n.meetOtherSite, WentBack: n.failed.Report, Unvouched: func() { n.groups.rejoin() }, Survivor: func() bool { return n.groups.isSoleVoter() }, CheckOlder: membership.CheckFinished,
+		Cluster: cfg.meshName(), OtherCluster: n.meetOtherSite, Backlogged: func() bool { return n.host.Backlogged() }, WentBack: n.failed.Report, Unvouched: func() { n.groups.rejoin() }, Survivor: func() bool { return n.groups.isSoleVoter() }, CheckOlder: membership.CheckFinished,
 		Name: cfg.Name, Boot: n.boot, Worker: !cfg.isServer(), Listener: peers, MaxInbound: cfg.shares.Accepted, Env: cfg.Env, Log: cfg.Log,
 		Keys: cfg.keys, Site: cfg.Site, OpenTo: membership.OpenChannels(),
 	})

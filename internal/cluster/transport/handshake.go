@@ -52,6 +52,8 @@ type hello struct {
 	Worker   bool          `json:"worker,omitempty"`
 	Slack    slack         `json:"slack,omitempty"`
 	counts
+	// Noise is the longest recent gap on the sender's links.
+	Noise time.Duration `json:"noise,omitempty"`
 	// rank comes from the credential, never from the wire.
 	rank Rank
 	// agreed is the newest version that both ends speak.
@@ -132,7 +134,7 @@ func (m *Mesh) introduce(h hello, to string) hello {
 		now := m.cfg.Env.Clock.Uptime()
 		m.mu.RLock()
 		defer m.mu.RUnlock()
-		h.Status, h.counts = m.status, m.countsFor(to, now)
+		h.Status, h.counts, h.Noise = m.status, m.countsFor(to, now), m.siteNoise()
 	}
 	return h
 }

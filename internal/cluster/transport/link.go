@@ -43,7 +43,8 @@ type link struct {
 	deafWord atomic.Int64 // how much longer the peer's word holds that it does not hear us
 
 	// peerBrisk says that the peer has promised a frame at every tick.
-	peerBrisk atomic.Bool
+	peerBrisk      atomic.Bool
+	peerOverloaded atomic.Bool
 	// peerBackedUp says that the peer waits for the rest of our frames.
 	peerBackedUp atomic.Bool
 	// backedUpBeyond is how much longer the last SayBackedUp holds.
@@ -99,6 +100,9 @@ func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	m.beginTally(l, h)
 	l.out.ready = syncx.NewBell()
 	l.out.setStatus(m.status) // it may have changed during the handshake
+	if !p.met && p.address != "" {
+		p.suspicion.inherit(h.Noise)
+	}
 	if !p.met || p.Boot != h.Boot {
 		p.Boot, p.Status = h.Boot, h.Status
 	}
@@ -178,6 +182,7 @@ func (m *Mesh) receive(l *link) error {
 
 func (l *link) noteBeat(bits Channel) {
 	l.peerBrisk.Store(bits&briskBeat != 0)
+	l.peerOverloaded.Store(bits&overloadedBeat != 0)
 	l.peerBackedUp.Store(bits&backedUpBeat != 0)
 }
 

@@ -86,3 +86,33 @@ func TestUnevenTicksDoNotDelayASuspicion(t *testing.T) {
 	}
 	require.Equal(t, leastPatience, ticks*briskTick)
 }
+
+func TestARestartedProcessInheritsTheSitesNoise(t *testing.T) {
+	for noise, patience := range map[time.Duration]time.Duration{0: 50, 5: 30, 60: 100} {
+		s := newSuspicion()
+		s.inherit(noise * time.Millisecond)
+		require.Greater(t, s.timeToSuspect(), 50*time.Millisecond, "it stalls itself as it catches up")
+		s.live(3*time.Second, briskTick)
+		require.InDelta(t, patience*time.Millisecond, s.timeToSuspect(), float64(briskTick))
+	}
+}
+
+func TestOnlyALastingBacklogOnBusyCoresAsksForPatience(t *testing.T) {
+	holds := func(share float64, backlogFor time.Duration) (ever bool) {
+		var o overload
+		for now := time.Second; now < 3*time.Second; now += briskTick {
+			cpuTime := func() time.Duration { return time.Duration(share * float64(now)) }
+			ever = o.holds(now, cpuTime, func() bool { return now < time.Second+backlogFor }) || ever
+		}
+		require.False(t, o.holds(3*time.Second, nil, nil), "it ends with the backlog")
+		return ever
+	}
+	require.True(t, holds(0.8, 500*time.Millisecond))
+	require.False(t, holds(0.95, 60*time.Millisecond), "a takeover")
+	require.False(t, holds(0.2, 500*time.Millisecond), "a slow handler")
+
+	s := newSuspicion()
+	s.live(time.Minute, briskTick)
+	s.smooth, s.overloaded, s.seconded = true, true, true
+	require.Equal(t, overloadedPatience, s.timeToSuspect())
+}

@@ -47,6 +47,8 @@ type Config struct {
 	WentBack func(error)
 	// Unvouched, if set, comes before a link for which nothing rules out that this process has gone back. The link waits for it.
 	Unvouched func()
+	// Backlogged, if set, says that many callers wait for this process. It must not block.
+	Backlogged func() bool
 	// Survivor, if set, says that this server alone holds some shard, so that a clock is too little reason to restart it. It must not block.
 	Survivor func() bool
 	// Name is unique among the live processes of the site.
@@ -95,9 +97,10 @@ type Mesh struct {
 	awake        time.Duration // time since Start, less what was spent frozen
 	load         streak        // of a worker
 	smoothness   smoothness    // by awake
-	generation   uint64        // the last one given to any peer
-	serial       uint64        // the last one given to any link
-	oldestServer uint32        // as in RefuseServersBefore
+	overload     overload
+	generation   uint64 // the last one given to any peer
+	serial       uint64 // the last one given to any link
+	oldestServer uint32 // as in RefuseServersBefore
 }
 
 // New returns a mesh that does nothing until Start.

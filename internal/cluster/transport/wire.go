@@ -32,6 +32,8 @@ const (
 	briskBeat Channel = 1 << iota
 	// backedUpBeat says that the receiver's frames arrive more slowly than it writes them.
 	backedUpBeat
+	// overloadedBeat asks for overloadedPatience.
+	overloadedBeat
 )
 
 type frame struct {
