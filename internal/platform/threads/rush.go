@@ -30,9 +30,9 @@ func Rush() {
 
 // GiveWay waits until any rush is over, or ctx ends. Call it between pieces of work that no caller waits for, with no lock held.
 func GiveWay(ctx context.Context) {
-if following.Load() {
-rush.await(ctx)
-}
+	if following.Load() {
+		rush.await(ctx)
+	}
 }
 
 type rushes struct{ began atomic.Pointer[time.Time] }
