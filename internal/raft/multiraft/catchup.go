@@ -59,7 +59,9 @@ func (g *Group) catchUpAllowance(from uint64) (bytes int64, limited bool) {
 	for _, f := range g.published.status.Load().Followers {
 		if !f.CaughtUp {
 			behind++
-		} else if g.members.isVoter(f.ID) && !g.engine.suspect(f.ID) {
+		}
+		// One that is only a little late must not lift the limit, which would make it later still.
+		if (f.CaughtUp || f.Match >= from) && g.members.isVoter(f.ID) && !g.engine.suspect(f.ID) {
 			keepingUp++
 		}
 	}
