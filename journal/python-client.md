@@ -48,7 +48,7 @@ Against `tessel dev` on a busy machine, once, with uneven subjects:
 ## Every pair
 
 It adds nothing to a site. `test_site.py` has TLS, a long action, labels, a trace, and each server killed in turn under four writers, a follower and a feed, with every event counted.
-The conformance cases have a queue, a tractor's provisional and offline answers, and a restore, from a scripted site behind a real gateway. It has not called a real tractor, or a server of version 6.
+The conformance cases have a queue, a tractor's provisional and offline answers, and a restore, from a scripted site behind a real gateway. Once, by hand, it also called real tractors and servers of versions 6 and 7, in the middle of a roll.
 
 ## Next
 

@@ -31,6 +31,8 @@ The budgets for work without a trace did not move. The 25 allocations are the ge
 - **A handler follows its own input.** The first plan gave every handler of a step the entry's trace. But one step can cancel commitments of several traces, and the second
   outcome would have joined the first's. An outcome handler now has its commitment's trace, or none.
 - **A trace never changes a verdict.** It is added after the decision is admitted, and only below half of the limits on an entry and on what a subject owes. A malformed one is ignored, as the standard asks.
+- **The shard checks it too.** At first only hosts did. But a tractor writes its own entries, so it could have saved a trace with a line break, which a server would have put among a later call's headers,
+  or one that is not UTF-8, which makes a page unreadable. A reader of `wellformed.go` noticed that every other text is checked there. `TestAShardSavesNoMalformedTrace`.
 - **Timers do not carry it.** A timer that sets itself again would keep one trace for years.
 - **Another site may not have finished its upgrade.** Its leader refuses a delivery with a field of format 7, so one traced message would have blocked its queue until then.
   The sender strips the traces for such a site. A queued request is treated alike.
@@ -45,7 +47,8 @@ The budgets for work without a trace did not move. The 25 allocations are the ge
 | A question; a stop | `TestATraceComesBackWithARefusedQuestionAndGoesOnToAStop`. Both were added beside traces, and a refusal that was turned back had lost its trace. |
 | A queued request | `TestATraceWaitsInTheInboxWithItsRequest` |
 | Another site; an unfinished upgrade | `TestATraceIsDroppedForASiteWhoseUpgradeIsUnfinished` |
-| A move, a drain, a dock, a takeover, an abandonment | No test of their own. The next holder loads the promise, as after a failover. |
+| A real version 6 | Tried once by hand. Traced requests went through each server of a site that rolled from the released program, went back, rolled again and finished. None failed, and the crane saw traces only after the finish, and never from a tractor of version 6. |
+| A move, a drain, a dock, a takeover, an abandonment | No test of their own. The next holder loads the promise, as after a failover. 58 seeded days passed once with a trace on every request; their checker does not look at traces. |
 | A parked or hung handler; a full inbox | None. The item waits whole. |
 | Retiring; sealed, archived and expired history | None applies: nothing reads a trace back from an entry. |
 

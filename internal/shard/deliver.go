@@ -98,7 +98,7 @@ func (a *applying) checkOutboxItems(q queue, outboxItems []*pb.OutboxItem) (refu
 		case message == nil:
 			return invalid("an outbox item for a subject must hold a message")
 		default:
-			refused = cmp.Or(refused, checkCommand(message.Command, message.Data))
+			refused = cmp.Or(refused, checkCommand(message.Command, message.Data), checkTrace(message.Trace))
 			if IsExchange(message) {
 				refused = either(refused, a.checkExchange(message))
 			}

@@ -281,7 +281,7 @@ func (m *Machine) queueRequest(p *pb.Post) (*tesselv1.Receipt, *tesselv1.Refusal
 		return nil, invalid("a queued request needs an id")
 	}
 	if refused := cmp.Or(checkSubject(subject), checkName("the request id", request.Id.Name),
-		checkCommand(request.Command, request.Data), checkTime(request.Expires)); refused != nil {
+		checkCommand(request.Command, request.Data), checkTime(request.Expires), checkTrace(request.Trace)); refused != nil {
 		return nil, refused
 	}
 	h, digest := m.head(subject), digestOf(subject, request)

@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/core/trace"
 )
 
 // These checks need no state. They cover all text and times, since one that a
@@ -112,11 +113,26 @@ func checkCommand(name string, data []byte) *tesselv1.Refusal {
 	return cmp.Or(checkName("a command's name", name), checkSize("a command's data", len(data), limits.RequestBytes))
 }
 
+// checkTrace keeps a tractor from writing headers of its own into the calls that a server makes later. It is small enough to be inlined.
+func checkTrace(t *tesselv1.Trace) *tesselv1.Refusal {
+	if t == nil {
+		return nil
+	}
+	return checkGivenTrace(t)
+}
+
+func checkGivenTrace(t *tesselv1.Trace) *tesselv1.Refusal {
+	if !trace.IsClean(t) {
+		return invalid("a trace is malformed")
+	}
+	return nil
+}
+
 func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 	if e.Position == 0 || e.Epoch == 0 {
 		return invalid("an entry needs a position and an epoch")
 	}
-	refused := either(checkRun(e.Run), checkTime(e.Time))
+	refused := either(either(checkRun(e.Run), checkTime(e.Time)), checkTrace(e.Trace))
 	if e.Request != nil {
 		refused = either(refused, checkHandled(e.Request))
 	}
@@ -156,7 +172,7 @@ func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 		}
 	}
 	for _, message := range e.Messages {
-		refused = cmp.Or(refused, checkSubject(message.To), checkCommand(message.Command, message.Data))
+		refused = cmp.Or(refused, checkSubject(message.To), checkCommand(message.Command, message.Data), checkTrace(message.Trace))
 		if IsExchange(message) {
 			refused = either(refused, a.checkExchange(message))
 		}
@@ -247,7 +263,7 @@ func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refu
 }
 
 func (a *applying) checkPromise(p *tesselv1.Promise) *tesselv1.Refusal {
-	refused := either(checkName("an action's name", p.Action), checkTime(p.Deadline))
+	refused := either(either(checkName("an action's name", p.Action), checkTime(p.Deadline)), checkTrace(p.Trace))
 	if a.follows(destinationsAreNames) {
 		refused = either(refused, checkName("a destination", p.Destination))
 	}

@@ -44,6 +44,15 @@ func Clean(t *tesselv1.Trace) *tesselv1.Trace {
 	return &tesselv1.Trace{Traceparent: "00" + parent[2:len(form)], Tracestate: cleanState(t.Tracestate)}
 }
 
+// IsClean reports whether Clean could have returned t.
+func IsClean(t *tesselv1.Trace) bool {
+	return t == nil || strings.HasPrefix(t.Traceparent, "00") && isParent(t.Traceparent) && len(t.Tracestate) <= StateBytes && isPrintable(t.Tracestate)
+}
+
+func isPrintable(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' })
+}
+
 func isParent(parent string) bool {
 	if len(parent) < len(form) || len(parent) > len(form) && (parent[:2] == "00" || parent[len(form)] != '-') {
 		return false
@@ -69,7 +78,7 @@ func cleanState(state string) string {
 		if len(kept)+len(member) > StateBytes {
 			break
 		}
-		if strings.ContainsFunc(member, func(r rune) bool { return r < ' ' || r > '~' }) {
+		if !isPrintable(member) {
 			return ""
 		}
 		kept = append(append(kept, member...), ',')

@@ -51,6 +51,7 @@ func TestACleanTraceIsFitForAHeader(t *testing.T) {
 		if clean := Clean(&tesselv1.Trace{Traceparent: parent, Tracestate: rapid.String().Draw(t, "state")}); clean != nil {
 			require.Regexp(t, `^00-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}$`, clean.Traceparent)
 			require.Regexp(t, `^[ -~]{0,512}$`, clean.Tracestate)
+			require.True(t, IsClean(clean))
 			require.Equal(t, clean.String(), Clean(clean).String())
 		}
 	})
