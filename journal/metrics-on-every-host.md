@@ -15,6 +15,8 @@ Workers run the application's code, and had no port for a probe. A tractor's `/m
 
 A server has the setting too. Its port belongs to the process and not to a lifetime, since the API is closed while a server waits for room on its disk, and a liveness probe there would kill it for that.
 
+At first it took 8 connections, and left the rest waiting. Then 100 idle ones would have held a probe up for 25 s, and a kubelet would have restarted a sound server. Now a new one closes the oldest.
+
 A test forbids a tractor to link Prometheus's library, for its memory. So a host's metrics are defined once as plain values. Servers and workers hand those to the library, and a tractor prints them in 25 lines,
 which `promtool check metrics` reads in the test.
 

@@ -6,18 +6,18 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/net/netutil"
 
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // No caller is kept for long, so a few connections do, and take no files from other uses.
 const (
-	maxConnections = 8
+	maxConnections = 16
 	readTime       = 2 * time.Second
 	writeTime      = 10 * time.Second
 	maxHeaderBytes = 16 << 10
@@ -45,12 +45,34 @@ func Serve(network env.Network, address string, c Config) (stop func(), _ error)
 	mux.Handle("GET /safe-to-stop", probe(c.Stoppable))
 	server := &http.Server{Handler: mux, ReadTimeout: readTime, WriteTimeout: writeTime, MaxHeaderBytes: maxHeaderBytes, ErrorLog: log.New(io.Discard, "", 0)}
 	server.SetKeepAlivesEnabled(false)
+	server.ConnState = new(connections).note
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = server.Serve(netutil.LimitListener(listener, maxConnections)) }) // It ends when it is closed.
+	serving.Go(func() { _ = server.Serve(listener) }) // It ends when it is closed.
 	return func() {
 		_ = server.Close()
 		serving.Wait()
 	}, nil
+}
+
+// connections makes room for a new one by closing the oldest. If it had to wait, idle callers could have an orchestrator kill the process.
+type connections struct {
+	mu   sync.Mutex
+	open []net.Conn
+}
+
+func (c *connections) note(conn net.Conn, state http.ConnState) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if state == http.StateClosed {
+		c.open = slices.DeleteFunc(c.open, func(other net.Conn) bool { return other == conn })
+	}
+	if state != http.StateNew {
+		return
+	}
+	if c.open = append(c.open, conn); len(c.open) > maxConnections {
+		_ = c.open[0].Close()
+		c.open = slices.Delete(c.open, 0, 1)
+	}
 }
 
 type probe func() error
