@@ -133,6 +133,7 @@ func TestAnOpenQuestionShowsOnBothSidesInTheCommandsAndTheConsole(t *testing.T) 
 	require.Regexp(t, `(?s)answer to question \S+ to `+asker+`: consult "v4".*refusal of question .*v3.*will answer later`, s.command(t, "subject", "journal", receiver))
 	require.Contains(t, s.says(t, 3, "subject", "retire", asker, "--reason", "it is done"), "open questions: 1")
 
+	require.Regexp(t, `(?s)tessel_questions_timed_out_total 0.*tessel_replies_returned_total 0`, s.page(t, 0, "/metrics"))
 	b.open(s.Servers[0].API, "subject?id="+asker)
 	b.awaitText(card("Open questions"), "waits for", receiver, "consult")
 	b.press(card("Open questions"), receiver)

@@ -19,7 +19,7 @@ func (n *lifetime) metrics(requests *metrics.Requests) http.Handler {
 	return metrics.Handler(metrics.Server{
 		Name: n.cfg.Name, Requests: requests, Host: n.host, Skew: n.clock.Skew, Unreadable: n.unreadable, Owed: n.groups.shards.Owed,
 		OnBoard: n.troublesOnBoard, Expiry: n.firstExpiry, ClaimsPutOff: n.groups.shards.ClaimsPutOff, Written: n.groups.state.Written,
-		Messages: n.groups.shards.Messages,
+		Messages: n.groups.shards.Messages, Questions: n.groups.shards.Questions,
 		Status: func(ctx context.Context) *tesselv1.SiteStatus {
 			ctx, cancel := context.WithTimeout(ctx, rollCallTime)
 			defer cancel()

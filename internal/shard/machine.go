@@ -42,6 +42,8 @@ type Applied struct {
 	Handled uint64
 	// RefusedMessages counts those that refuse a message, and DroppedMessages the messages that retired subjects dropped.
 	RefusedMessages, DroppedMessages uint64
+	// Timeouts and Returns count the steps that handle a question's timeout, and a reply that has come back.
+	Timeouts, Returns uint64
 	// Stirred lists the subjects whose inboxes grew, or that were handed or taken
 	// over with work pending, perhaps with repeats.
 	Stirred []string

@@ -210,6 +210,15 @@ func (d *draft) countQuestions() {
 	}
 }
 
+// countMisses takes the cause of any step, which may be nil.
+func (a *Applied) countMisses(cause *tesselv1.QuestionCause) {
+	if part := cause.GetPart(); part == tesselv1.QuestionPart_TIMEOUT {
+		a.Timeouts++
+	} else if part == tesselv1.QuestionPart_RETURNED_ANSWER {
+		a.Returns++
+	}
+}
+
 // DescribeTimers lists a subject's timers, and its questions apart from them.
 func DescribeTimers(d *tesselv1.Description, all func(visit func(*tesselv1.SetTimer) bool)) {
 	timers := page{items: describedItems, bytes: limits.PageBytes / 4}

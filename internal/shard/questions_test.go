@@ -95,6 +95,15 @@ func TestAnAnswerEndsOnlyAnOpenQuestionAndOnlyALateOneGoesBack(t *testing.T) {
 	r.refused(refusal.WrongState, hearing("ended", late, &entry{Messages: []*tesselv1.Message{forged}}))
 	r.refused(refusal.WrongState, hearing("ended", late, &entry{Messages: []*tesselv1.Message{back, back}}))
 	r.ok(hearing("ended", late, &entry{Messages: []*tesselv1.Message{back}}))
+	r.carry()
+	r.ok(hearing("ended", tesselv1.QuestionPart_RETURNED_ANSWER, new(entry)))
+	require.Equal(t, []uint64{0, 1}, []uint64{r.last.Timeouts, r.last.Returns})
+
+	r.ok(r.step(job, r.asking(desk, "unheard")))
+	r.wall += time.Hour.Milliseconds()
+	r.tick()
+	r.ok(hearing("unheard", tesselv1.QuestionPart_TIMEOUT, new(entry)))
+	require.Equal(t, []uint64{1, 0}, []uint64{r.last.Timeouts, r.last.Returns})
 }
 
 func TestARetiredSubjectTurnsEachQuestionBackOnceThoughItIsDeliveredAgain(t *testing.T) {

@@ -275,6 +275,9 @@ func (m *Machine) commit(d *draft, link Link) {
 	if len(d.timers.list) > 0 {
 		m.schedule.commitTimers(d)
 	}
+	if entry.Cause != nil {
+		m.applied.countMisses(entry.Cause.Question)
+	}
 	if d.granted != "" {
 		m.outboxes.commitGrant(d)
 	}

@@ -54,6 +54,7 @@ var works = []work{
 	{name: "commitment-long", piece: func(s *site, n int) { s.append(n, &tesselv1.Call{Target: "long"}) }},
 	{name: "message", piece: func(s *site, n int) { s.order(n, tell) }},
 	{name: "timer", piece: func(s *site, n int) { s.order(n, schedule) }},
+	{name: "question", piece: func(s *site, n int) { s.order(n, ask) }},
 	{name: "offline-upload", burst: recordOffline},
 	{name: "takeover", burst: func(s *site) (begin, run func(), pieces int) {
 		stepEach := func() { s.atOnce(func(s *site, n int) { s.append(n) }, 1) }
@@ -106,9 +107,10 @@ func (s *site) appendDue(n int) {
 const (
 	tell     = "tell"
 	schedule = "schedule"
+	ask      = "ask"
 )
 
-// order returns once the message or the timer has been handled.
+// order returns once the message, the timer or the answer has been handled.
 func (s *site) order(n int, command string) {
 	_, err := s.client.Send(context.Background(), &tesselv1.SendRequest{Subject: fmt.Sprint("yard/clerk/", n), Command: command, Data: fmt.Append(nil, n)})
 	if assert.NoError(s.T, err) {
@@ -149,6 +151,12 @@ func (s *site) kinds(network env.Network) []kind.Hosted {
 	})
 	tessel.Command(clerk, schedule, func(d *tessel.Decision, _ int, n int) error {
 		note.Schedule(d, "next", d.Now(), n)
+		return nil
+	})
+	echo := tessel.CommandWithReply(clerk, "echo", func(_ *tessel.Decision, _ int, n int) (int, error) { return n, nil })
+	tessel.OnAnswer(clerk, echo, func(_ *tessel.Decision, _ int, a tessel.Answer[int, int]) { s.handled[a.Question] <- true })
+	tessel.Command(clerk, ask, func(d *tessel.Decision, _ int, n int) error {
+		echo.Ask(d, fmt.Sprint("yard/clerk/to-", n), n, time.Minute)
 		return nil
 	})
 	return []kind.Hosted{log, clerk.Hosted()}

@@ -33,7 +33,8 @@ type Server struct {
 	// Written counts the rows and the journal entries that the server's replicas have written.
 	Written func() (rows, entries uint64)
 	// Messages counts those that were refused, and the late ones that were dropped.
-	Messages func() (refused, dropped uint64)
+	Messages  func() (refused, dropped uint64)
+	Questions func() (timeouts, returns uint64)
 	// Expiry is the first end of a credential in the site. It has no holder without TLS.
 	Expiry func() (holder string, ends time.Time)
 	Status func(context.Context) *tesselv1.SiteStatus
@@ -81,6 +82,9 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	refused, dropped := s.Messages()
 	out.counter("messages_refused_total", "Messages that their receivers' handlers refused, in the shards that this server led.", refused)
 	out.counter("messages_dropped_total", "Messages to retired subjects that were dropped as their kind asks, in the shards that this server led.", dropped)
+	timeouts, returns := s.Questions()
+	out.counter("questions_timed_out_total", "Questions that had no answer in time, in the shards that this server led.", timeouts)
+	out.counter("replies_returned_total", "Replies that came back to their senders since no asker took them, in the shards that this server led.", returns)
 	stalled(out, status.Stalled)
 	archive(out, status, time.Now().Add(-s.Skew()))
 	out.gauge("subjects_unreadable", "Subjects of the site that were wanted lately, and whose events no server or worker can read.", s.Unreadable())

@@ -21,17 +21,24 @@ const (
 )
 
 // mailCounts is of the shards that a server has led, while it led them.
-type mailCounts struct{ refused, dropped atomic.Uint64 }
+type mailCounts struct{ refused, dropped, timeouts, returns atomic.Uint64 }
 
 // Messages counts those that were refused, and those that retired subjects dropped.
 func (s *Set) Messages() (refused, dropped uint64) {
 	return s.mail.refused.Load(), s.mail.dropped.Load()
 }
 
+// Questions counts those that timed out, and the replies that came back to their senders.
+func (s *Set) Questions() (timeouts, returns uint64) {
+	return s.mail.timeouts.Load(), s.mail.returns.Load()
+}
+
 func (r *Replica) countMail(applied *shard.Applied) {
-	if applied.RefusedMessages+applied.DroppedMessages > 0 && r.tenure.Load() != nil {
+	if applied.RefusedMessages+applied.DroppedMessages+applied.Timeouts+applied.Returns > 0 && r.tenure.Load() != nil {
 		r.mail.refused.Add(applied.RefusedMessages)
 		r.mail.dropped.Add(applied.DroppedMessages)
+		r.mail.timeouts.Add(applied.Timeouts)
+		r.mail.returns.Add(applied.Returns)
 	}
 }
 
