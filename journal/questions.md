@@ -81,6 +81,25 @@ Its timers that wait for a tractor's silence or return stayed. Asking each spare
 
 Stopping a lift had a race that its first test missed. The tractor that replaces a recalled one takes the move under the old key, and is busy until that is denied. If the stop's report came first, the job asked it again too soon, and then waited for a person.
 
+## Measured
+
+The times are in [Performance](../docs/reference/performance.md#questions). A question is three steps and two deliveries, so its asker waits for four rounds of the log. The least is three, if a delivery were the receiver's step.
+It allocates 420 objects on three servers, where a message takes 138 and a timer 95 to 100. Nothing was done to speed it up.
+
+Work that asks nothing, in `test/cost` just before and after, over five runs:
+
+| Allocations | Before | After |
+| --- | --- | --- |
+| A step | 23.9 to 24.0 | 23.9 to 24.0 |
+| A commitment | 42.1 to 42.2 | 42.1 to 42.2 |
+| A message | 137.8 to 137.9 | 137.8 |
+| A timer | 94.3 to 99.9 | 95.1 to 102.1 |
+
+Its entries, rows, flushes, rounds and bytes were the same.
+
+The guide's application was given 10,500 jobs at once, on real processes. Its dispatcher kept 10,000 open and refused 500. With 200 tractors it emptied the queue in 7 s, through a kill of its worker.
+It then had 156 free, and 44 lifts were in doubt, so no tractor was lost or lent twice.
+
 ## What to do first
 
 1. A question that is unanswered long past its time shows only in `describe`. Its asker's due time shows the delay, but nothing lists a dispatcher that has lost the `Question`, and no operator can end it.

@@ -64,6 +64,7 @@ func inBureau(t *testing.T, hearsLate bool, test func(*testing.T, *bureau)) {
 			o.consult.Answer(d, q, "once")
 			o.consult.Answer(d, q, "twice")
 		case "last":
+			note(d, "leaving")
 			d.Retire()
 		default:
 			note(d, "read", text)
@@ -188,6 +189,19 @@ func TestAParkedQuestionIsAnsweredWhenItRunsOrIsDiscarded(t *testing.T) {
 		o.failing = nil
 		o.RetryParked(bob)
 		require.Equal(t, []string{"heard first: discarded", "heard second: yes"}, o.notes(ann))
+	})
+}
+
+func TestAQuestionThatIsParkedWhenItsReceiverRetiresIsRefused(t *testing.T) {
+	inBureau(t, false, func(t *testing.T, o *bureau) {
+		o.failing = []string{"read", "leaving"}
+		o.ask(ann, bob, "last")
+		o.ask(cid, bob, "failing")
+		o.ask(cid, bob, "behind it")
+		o.failing = o.failing[:1]
+		o.Advance(30 * time.Second)
+		require.Equal(t, []string{"heard last: yes", "heard failing: retired", "heard behind it: retired"}, append(o.notes(ann), o.notes(cid)...))
+		require.Empty(t, o.Parked(bob))
 	})
 }
 
