@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -9,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard/replica"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/archiver"
 )
 
 // Old disks would repeat lost actions and give old answers. So when all of a shard's replicas have restarted,
@@ -40,13 +43,20 @@ func (s *Service) CheckStart(note RunNote) func(context.Context, *replica.Replic
 		return nil
 	}
 	var cut *pb.Cut
-	asked := make(chan struct{})
+	asked, unmarked := make(chan struct{}), make(chan struct{})
 	s.tasks.Go(func(ctx context.Context) {
 		defer close(asked)
-		cut = s.readLatestCut(ctx, site.SiteId, patience)
+		cut = s.readLatestCut(ctx, site.SiteId, patience, sync.OnceFunc(func() { close(unmarked) }))
 	})
 	return func(ctx context.Context, r *replica.Replica) bool {
+		// A new archive has no mark until the first shard's leader makes it, so that one must not wait for it.
+		var isNew chan struct{}
+		if marked, err := r.State().ArchiveMarked(site.SiteId); r.Shard() == 0 && err == nil && !marked {
+			isNew = unmarked
+		}
 		select {
+		case <-isNew:
+			return true
 		case <-asked:
 		case <-ctx.Done():
 			return false
@@ -64,7 +74,7 @@ func standingOf(r *replica.Replica) *pb.ShardReport {
 }
 
 // readLatestCut returns nil if there is none, or the archive is away.
-func (s *Service) readLatestCut(ctx context.Context, siteID uint64, patience time.Duration) *pb.Cut {
+func (s *Service) readLatestCut(ctx context.Context, siteID uint64, patience time.Duration, lacksMark func()) *pb.Cut {
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	defer time.AfterFunc(2*briefCheckTime, func() {
@@ -74,6 +84,9 @@ func (s *Service) readLatestCut(ctx context.Context, siteID uint64, patience tim
 		last, err := s.catalog().load(asking, latestCut(siteID))
 		if err == nil || archive.IsBad(err) || ctx.Err() != nil {
 			return last.GetCut()
+		}
+		if strings.Contains(err.Error(), archiver.Unmarked) {
+			lacksMark()
 		}
 		if !syncx.Sleep(asking, retryPause) {
 			s.Log.Warn("the archive does not answer, so the disks are compared with the continuous backup only once it does", "error", err)

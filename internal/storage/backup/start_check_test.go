@@ -179,6 +179,18 @@ func TestAStartAfterAPowerCutWaitsOnlyAsLongAsItsArchiveTakes(t *testing.T) {
 	}
 }
 
+func TestANewSiteDoesNotWaitForTheMarkThatItIsToMake(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.withArchive(fault.NewArchive(1), true)
+		began := time.Now()
+		y.found()
+		for i := range pairs {
+			y.send(sender(i), order{Note: "first"})
+		}
+		require.Less(t, time.Since(began), 10*time.Second)
+	})
+}
+
 func TestOneServerThatRestartsDoesNotWaitForAHungArchive(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		objects := fault.NewArchive(1)
