@@ -205,7 +205,10 @@ func (v *view) readJournal(h *head, q *tesselv1.ReadJournalRequest) *pb.Answer {
 	case len(q.AfterHash) > 0 && !v.hasHash(h, after, q.AfterHash):
 		return Refused(refusal.New(refusal.WrongCursor, "entry %d of %s has another hash than the cursor's", after, h.subject))
 	case q.FromSnapshot:
-		if journal.Snapshot = v.forAnyBuild(h, v.newestSnapshot(h, after, math.MaxUint64)); journal.Snapshot == nil && after < h.ExpiredThrough {
+		if !q.OnlyBeginning {
+			journal.Snapshot = v.forAnyBuild(h, v.newestSnapshot(h, after, math.MaxUint64))
+		}
+		if journal.Snapshot == nil && after < h.ExpiredThrough {
 			journal.Snapshot = v.firstState(h)
 		}
 		if journal.Snapshot.GetPosition() > after {
