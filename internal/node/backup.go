@@ -26,7 +26,7 @@ func (g *groups) offerBackups() {
 	cfg := &g.node.cfg
 	g.backups = backup.New(backup.Config{
 		Cluster: cfg.Cluster, Site: cfg.Site, Shards: cfg.Shards, Map: g.node.maps.Map, Roster: g.node.roster, Replicas: g.shards,
-		ReadSegment: g.readSegment, Archive: g.archive(), WentBack: g.node.maps.WentBack, Clock: g.node.clock, Log: cfg.Log,
+		ReadSegment: g.readSegment, Archive: g.archive(), Period: cfg.KeepHistory, WentBack: g.node.maps.WentBack, Clock: g.node.clock, Log: cfg.Log,
 		AskShard: func(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error) {
 			return g.node.router.Query(ctx, shard, q)
 		},

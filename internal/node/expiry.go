@@ -11,16 +11,19 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/expiry"
 )
 
-// expireHistory starts nothing on a server with no period.
+// expireHistory only ends a confirmation, on a server with no period.
 func (n *lifetime) expireHistory() {
 	g, cfg := n.groups, &n.cfg
-	if cfg.KeepHistory == 0 {
-		return
-	}
 	n.spawn(expiry.New(expiry.Config{
 		Cluster: cfg.Cluster, Site: cfg.Site, Shards: cfg.Shards, Period: cfg.KeepHistory, IDMemory: cfg.IDMemory,
 		Store: g.state, Replicas: g.shards, Roster: n.roster, Map: n.maps.Map, SaveBeginning: n.states.saveBeginning, SavedFloor: g.history.SavedFloor,
 		Archive: g.archive(), Continuous: cfg.ContinuousBackup, TakesBackup: g.backups.Taking, Clock: n.clock, Log: cfg.Log,
+		Full: g.lowOnRoom, PurgeStandbys: func(before time.Time) { n.warmFiles.AskPurge(before) },
+		PurgeLog: func() {
+			if engine := g.engine.Load(); engine != nil {
+				engine.Purge()
+			}
+		},
 	}).Run)
 }
 

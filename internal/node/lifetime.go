@@ -65,6 +65,8 @@ type lifetime struct {
 	readiness  readiness
 	scrapes    scrapes
 
+	// warmFiles is nil where no standbys are stored.
+	warmFiles *warmfile.Folder
 	// suspects is nil on a worker. forgetfulUntil is an uptime.
 	suspects       *datadir.Suspects
 	forgetfulUntil atomic.Int64
@@ -173,10 +175,9 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	var markTrial func(boot, trial uint64) (func() error, error)
 	var markSuspect func(digest uint32) func()
 	var replicas host.Replicas
-	var warmFiles *warmfile.Folder
 	if data != nil && kind.Identified(presence.Code) {
 		// A cache must neither wait for room nor use up the ballast, as writes through the folder's own disk do.
-		warmFiles = warmfile.New(cfg.Env.FS, data.Path("standbys"), cfg.Shards, pb.Encode(presence.Code))
+		n.warmFiles = warmfile.New(cfg.Env.FS, data.Path("standbys"), cfg.Shards, pb.Encode(presence.Code))
 	}
 	if data != nil {
 		following, err := data.OpenFollowing()
@@ -226,7 +227,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	awake, _ := cfg.cacheShares()
 	n.inquiries = &inquiries{node: n}
 	n.host = host.New(host.Config{
-		Inquire: n.inquiries.ask, Build: kind.Describe(cfg.Kinds).Build, MarkTrial: markTrial, MarkSuspect: markSuspect, DiedIn: n.aServerDiedIn, Replicas: replicas, WarmFiles: warmFiles, Cores: cfg.Env.Cores,
+		Inquire: n.inquiries.ask, Build: kind.Describe(cfg.Kinds).Build, MarkTrial: markTrial, MarkSuspect: markSuspect, DiedIn: n.aServerDiedIn, Replicas: replicas, WarmFiles: n.warmFiles, Cores: cfg.Env.Cores,
 		KeyRules: func() *pb.KeyRules { return n.roster.View().KeyRules() },
 		Format:   n.roster.Format, HostOfCommand: func(kind, command string) string { return n.roster.View().HostOfCommand(kind, command) },
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},

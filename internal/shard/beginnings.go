@@ -120,18 +120,16 @@ func NextSpan(tables Reader, now Now, most SpanLimits) (span *pb.ExpirySpan, err
 
 func (v *view) nextSpan(now Now, most SpanLimits) *pb.ExpirySpan {
 	row := v.expiryRow()
-	if open := row.GetOpen(); open != nil {
-		if !now.outlasts(v.segmentAt(open.DatedBy), most.PeriodMS) {
-			return nil
-		}
-		return open
-	}
 	var due *pb.ExpirySpan
 	var next pb.ExpirySpan
-	count, size, full, overdue := 0, int64(0), false, false
+	count, size, full, overdue, from := 0, int64(0), false, false, row.GetFloor().GetSegment()+1
+	if open := row.GetOpen(); open != nil {
+		next.Segment, next.Through, full, from = open.Segment, open.Through, true, open.Segment
+	}
 	// A segment from before format 7 has no date, and one from a wrong clock too late a one. A later seal dates those too.
-	v.scan(segmentTable.key().number(row.GetFloor().GetSegment()+1), segmentTable.key().end(), func(key, value []byte) bool {
-		s, place := decode[pb.Segment](value), decodeNumber(key[1:])
+	v.scan(segmentTable.key().number(from), segmentTable.key().end(), func(key, value []byte) bool {
+		place := decodeNumber(key[1:])
+		s := dateOf(row, place, decode[pb.Segment](value))
 		if s.Level > 0 {
 			return true
 		}
@@ -150,6 +148,23 @@ func (v *view) nextSpan(now Now, most SpanLimits) *pb.ExpirySpan {
 		return nil
 	}
 	return due
+}
+
+// Undated returns the last segment of entries among so many, if it has no date or one after a time. No later seal dates that one.
+func Undated(tables Reader, segments uint64, afterUnixMS int64) (span *pb.ExpirySpan, err error) {
+	err = guard(func() {
+		v := viewOf(tables)
+		row := v.expiryRow()
+		for place := segments; place > row.GetFloor().GetSegment(); place-- {
+			if s := dateOf(row, place, v.segmentAt(place)); s != nil && s.Level == 0 {
+				if s.SealedUnixMs == 0 || s.SealedUnixMs > afterUnixMS {
+					span = &pb.ExpirySpan{Segment: place, Through: s.Through}
+				}
+				return
+			}
+		}
+	})
+	return span, err
 }
 
 // StateNeed says what a subject must have for its beginning.
@@ -218,9 +233,10 @@ func ExpiryHold(tables Reader) (why string, err error) {
 func CountDueHistory(tables Reader, now Now, periodMS uint64, into *tesselv1.ShardExpiry) error {
 	return guard(func() {
 		v, size := viewOf(tables), int64(0)
-		floor := v.expiryRow().GetFloor()
-		v.scan(segmentTable.key().number(floor.GetSegment()+1), segmentTable.key().end(), func(_, value []byte) bool {
-			s := decode[pb.Segment](value)
+		row := v.expiryRow()
+		floor := row.GetFloor()
+		v.scan(segmentTable.key().number(floor.GetSegment()+1), segmentTable.key().end(), func(key, value []byte) bool {
+			s := dateOf(row, decodeNumber(key[1:]), decode[pb.Segment](value))
 			if s.Level == 0 {
 				size += s.Bytes
 			}

@@ -72,6 +72,29 @@ func (v *view) segmentAt(place uint64) *pb.Segment {
 	return read[pb.Segment](v, segmentTable.key().number(place))
 }
 
+// dateOf returns a segment with the last date that it was given.
+func dateOf(row *pb.ExpiryRow, place uint64, s *pb.Segment) *pb.Segment {
+	if s != nil && place == row.GetRedated() {
+		s.SealedClockMs, s.SealedUnixMs = row.RedatedClockMs, row.RedatedUnixMs
+	}
+	return s
+}
+
+func (m *Machine) datedAt(place uint64) *pb.Segment {
+	return dateOf(m.expiry, place, m.segmentAt(place))
+}
+
+// redate is as good as a later seal, which a quiet shard may never have.
+func (m *Machine) redate(place uint64) *tesselv1.Refusal {
+	if s := m.segmentAt(place); s == nil || s.Level > 0 || m.expiry == nil {
+		return invalid("no segment of entries can be dated at place %d", place)
+	}
+	m.changeExpiry(func(row *pb.ExpiryRow) {
+		row.Redated, row.RedatedClockMs, row.RedatedUnixMs = place, m.clock, m.wallUnixMS
+	})
+	return nil
+}
+
 // Now is a reading of both of a shard's clocks. A wall clock may jump, and the shard's stands still in an outage.
 type Now struct {
 	ClockMS uint64
@@ -89,6 +112,9 @@ func (m *Machine) expire(e *pb.Expire) *tesselv1.Refusal {
 	}
 	if e.Span.GetThrough() <= m.expiry.GetFloor().GetThrough() {
 		return nil // It is a repeat.
+	}
+	if e.Dates {
+		return m.redate(e.Span.Segment)
 	}
 	if refused := m.checkSpan(e.Span); refused != nil {
 		return refused
@@ -115,7 +141,7 @@ func (m *Machine) expire(e *pb.Expire) *tesselv1.Refusal {
 	}
 	for _, b := range e.Beginnings {
 		if due[b.Subject] == b {
-			m.saveBeginning(m.head(b.Subject), b, m.segmentAt(e.Span.DatedBy).SealedUnixMs)
+			m.saveBeginning(m.head(b.Subject), b, m.datedAt(e.Span.DatedBy).SealedUnixMs)
 			m.heads.endCommand()
 		}
 	}
@@ -135,7 +161,7 @@ func (m *Machine) checkSpan(span *pb.ExpirySpan) *tesselv1.Refusal {
 		return invalid("no segment of entries ends with entry %d", span.Through)
 	case open != nil && open.Segment != span.Segment:
 		return wrongState("the span through entry %d must expire first", open.Through)
-	case span.DatedBy < span.Segment || !(Now{m.clock, m.wallUnixMS - int64(m.wallDoubtMS)}).outlasts(m.segmentAt(span.DatedBy), period):
+	case span.DatedBy < span.Segment || !(Now{m.clock, m.wallUnixMS - int64(m.wallDoubtMS)}).outlasts(m.datedAt(span.DatedBy), period):
 		return wrongState("the entries through %d may be younger than the period", span.Through)
 	}
 	return nil
@@ -229,7 +255,7 @@ func (m *Machine) raiseFloor(e *pb.Expire) *tesselv1.Refusal {
 	if covered := m.expiry.Covered; covered != e.Span.Through || len(e.LastHash) != len(chain.Hash{}) || len(e.Beginnings) > 0 {
 		return refusal.New(refusal.WrongState, "the beginnings stand for %d entries, and the span ends with entry %d", covered, e.Span.Through)
 	}
-	sealed := m.segmentAt(e.Span.DatedBy).SealedUnixMs
+	sealed := m.datedAt(e.Span.DatedBy).SealedUnixMs
 	m.changeExpiry(func(row *pb.ExpiryRow) {
 		row.Floor, row.LastHash, row.SealedUnixMs, row.Open = e.Span.CloneVT(), slices.Clone(e.LastHash), sealed, nil
 	})

@@ -171,3 +171,27 @@ func TestASegmentOfVersionSixIsDatedByALaterSeal(t *testing.T) {
 	e.sealThrough(4, 5)
 	require.Equal(t, []uint64{1, 2}, []uint64{due().Segment, due().DatedBy})
 }
+
+func TestANewDateIsAsGoodAsALaterSeal(t *testing.T) {
+	e := newExpiring(t)
+	undated := func(after int64) *pb.ExpirySpan {
+		span, err := shard.Undated(e.tables, 2, after)
+		require.NoError(t, err)
+		return span
+	}
+	require.Nil(t, undated(e.wall))
+	require.Empty(t, e.give(e.first[job]))
+	e.wall = 100 // Both seals were dated by a clock that was ahead.
+	require.Empty(t, e.try(&pb.Expire{Span: undated(e.wall), Dates: true}))
+	require.Nil(t, undated(e.wall))
+	e.reopen()
+
+	e.clock, e.wall, e.span.DatedBy = e.clock+keptMS-1, e.wall+keptMS, 2
+	require.Contains(t, e.give(e.first[other]), "younger")
+	e.clock++
+	open, err := shard.NextSpan(e.tables, shard.Now{ClockMS: e.clock, UnixMS: e.wall}, shard.SpanLimits{PeriodMS: keptMS, Segments: 8, Bytes: 100})
+	require.NoError(t, err)
+	require.Equal(t, e.span.String(), open.String())
+	require.Empty(t, e.give(e.first[other]))
+	require.Empty(t, e.cut())
+}

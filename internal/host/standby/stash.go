@@ -92,6 +92,10 @@ func (set *Set) writeStashes(files *warmfile.Folder) {
 				files.Add(shard, records)
 			}
 		}
+		files.Purge(func(r warmfile.Record) int64 {
+			unixTime, _ := binary.Varint(r.State)
+			return unixTime
+		})
 	}
 }
 

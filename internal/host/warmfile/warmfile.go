@@ -10,6 +10,8 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,6 +62,8 @@ type Folder struct {
 	dir   string
 	code  uint64
 	files []extent
+	// purge is a time in Unix seconds, or 0.
+	purge atomic.Int64
 }
 
 // extent has the length of a file's sound blocks, and of the newest records that it had when it was last read.
@@ -67,7 +71,7 @@ type extent struct{ sound, live int }
 
 // New touches no file. code must differ between programs that may build different states from one journal.
 func New(fs vfs.FS, dir string, shards int, code []byte) *Folder {
-	return &Folder{fs, dir, xxhash.Sum64(code), make([]extent, shards)}
+	return &Folder{fs: fs, dir: dir, code: xxhash.Sum64(code), files: make([]extent, shards)}
 }
 
 func (f *Folder) path(shard int) string { return f.fs.PathJoin(f.dir, strconv.Itoa(shard)) }
@@ -159,22 +163,43 @@ func (f *Folder) Add(shard int, records []byte) {
 	file := &f.files[shard]
 	err := f.write(shard, records)
 	if err == nil && file.sound > growth*file.live+leastGrowth {
-		err = f.rewrite(shard)
+		err = f.rewrite(shard, func(Record) bool { return true })
 	}
+	f.removeIfFailed(shard, err)
+}
+
+func (f *Folder) removeIfFailed(shard int, err error) {
 	if err != nil {
-		*file = extent{}
+		f.files[shard] = extent{}
 		_ = f.fs.Remove(f.path(shard))
 	}
 }
 
-// rewrite leaves a file with only its newest records.
-func (f *Folder) rewrite(shard int) error {
+// AskPurge has the next Purge take out the records from before a time. Any goroutine may call it, also on a nil folder.
+func (f *Folder) AskPurge(before time.Time) {
+	if f != nil {
+		f.purge.Store(before.Unix())
+	}
+}
+
+// Purge does what was asked, if anything was. timeOf is in Unix seconds.
+func (f *Folder) Purge(timeOf func(Record) int64) {
+	if before := f.purge.Swap(0); before != 0 {
+		for shard := range f.files {
+			f.removeIfFailed(shard, f.rewrite(shard, func(r Record) bool { return timeOf(r) >= before }))
+		}
+	}
+}
+
+// rewrite leaves a file with only those of its newest records that it keeps.
+func (f *Folder) rewrite(shard int, keeps func(Record) bool) error {
 	data := f.content(shard)
 	defer spareBytes.Put(data)
 	records := data[:0]
 	for _, at := range f.newest(shard, data) {
-		_, n := cut(data[at:])
-		records = append(records, data[at:at+n]...)
+		if record, n := cut(data[at:]); keeps(record) {
+			records = append(records, data[at:at+n]...)
+		}
 	}
 	f.files[shard].sound = 0
 	return f.write(shard, records)

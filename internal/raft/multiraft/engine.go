@@ -72,8 +72,8 @@ type Engine struct {
 	disk         diskWatch
 	flushWaiters []flushWaiter
 	thawing      bool
-	// logStart is the position of the oldest record that is still needed.
-	logStart wal.Position
+	// logStart is the position of the oldest record that is still needed. None before purgedTo is kept unless it is.
+	logStart, purgedTo wal.Position
 	// boot tells this run of a witness from the last.
 	boot           uint64
 	witnessReplies []witnessReply

@@ -24,11 +24,16 @@ func (e *Engine) back(bytes int64) wal.Position {
 	return e.store.savings.back(e.store.wal.End(), uint64(bytes))
 }
 
+// Purge trims what the log had at the last call, or at the start, whatever the budget allows. The files that held it are deleted.
+func (e *Engine) Purge() {
+	e.post(func() { e.purgedTo = max(e.purgedTo, e.store.wal.Renew()) })
+}
+
 // trim keeps the log near its budget. It keeps as much as it may, because
 // catching up from the log is far cheaper than a copy.
 func (e *Engine) trim() {
 	// A quarter of the budget is left for what arrives while machines flush.
-	cut := e.back(e.config.LogBudget / 4 * 3)
+	cut := max(e.back(e.config.LogBudget/4*3), e.purgedTo)
 	e.holdsForCopy = false
 	for _, g := range e.ordered {
 		g.trim(cut)
@@ -44,7 +49,7 @@ func (e *Engine) trim() {
 	for _, l := range e.store.logs {
 		slack += 2 * binary.MaxVarintLen64 * len(l.termEnds)
 	}
-	stale := e.back(e.config.LogBudget/4*3 + int64(slack))
+	stale := max(e.back(e.config.LogBudget/4*3+int64(slack)), e.purgedTo)
 	for id, t := range e.store.testimonies {
 		if t.oldest() < stale {
 			t = e.store.rewriteTestimony(id)
@@ -81,7 +86,7 @@ func (e *Engine) moveStuckEntries() {
 			stuck, size = append(stuck, l), size+int64(l.bytesAfter(0))
 		}
 	}
-	cut := e.back(e.config.LogBudget + 4*size)
+	cut := max(e.back(e.config.LogBudget+4*size), e.purgedTo)
 	for _, l := range stuck {
 		if l.slots[0].ref.At < cut {
 			must(e.store.rewrite(l))

@@ -135,6 +135,8 @@ type copier struct {
 	// The rest belongs to whichever goroutine has the write under way.
 	turn    int64
 	sectors []byte
+	// wipes has the next write blank the rest of its slot.
+	wipes bool
 }
 
 type copyJob struct {
@@ -167,6 +169,10 @@ func (c *copier) write(job copyJob) error {
 func (c *copier) fillNext(at Position, head, batch []byte) error {
 	sectors := c.sectors[:sectorsOf(len(head)+len(batch))*sectorSize]
 	fillSlot(sectors, at, head, batch)
+	if c.wipes {
+		fillSlot(c.sectors[len(sectors):], at, nil, nil)
+		sectors = c.sectors
+	}
 	c.turn = (c.turn + 1) % slots
 	return writeFlushed(c.file, sectors, slotsOffset+c.turn*slotSize)
 }

@@ -44,9 +44,10 @@ type mend struct {
 
 func recoverSegments(config Config, replay func(Ref, []byte) error) (*segments, Position, error) {
 	r := recovery{replay: replay, sizes: map[uint64]int64{}, segments: &segments{
-		folder:   folder{config.FS, config.Dir},
-		fullSize: max(config.SegmentSize, minSegmentSize),
-		tasks:    syncx.NewBell(),
+		folder:     folder{config.FS, config.Dir},
+		fullSize:   max(config.SegmentSize, minSegmentSize),
+		tasks:      syncx.NewBell(),
+		generation: 1,
 	}}
 	err := r.readAll()
 	if err == nil {

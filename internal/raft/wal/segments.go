@@ -40,6 +40,8 @@ type segment struct {
 	size   int64
 	// first is the position of the first batch.
 	first Position
+	// generation is the log's when the file was made of zeros, or 0 if an earlier process made it.
+	generation int
 }
 
 // closeDirect may be repeated.
@@ -70,6 +72,8 @@ type segments struct {
 	used    []*segment
 	next    *segment
 	trimmed Position
+	// generation counts from 1, and rises with each renewal.
+	generation int
 	// ample says that more than a quarter of the last used segment is free.
 	ample bool
 }
@@ -84,14 +88,14 @@ func (ss *segments) roomFor(b batch) *segment {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	current := ss.used[len(ss.used)-1]
-	if current.offset(b.end()) > current.size && b.at > current.first && ss.next != nil {
+	if (current.offset(b.end()) > current.size || ss.outdated(current)) && b.at > current.first && ss.next != nil {
 		_ = current.closeDirect() // All that it wrote is flushed.
 		current, ss.next = ss.next, nil
 		current.first = b.at
 		ss.used = append(ss.used, current)
 	}
 	ss.ample = current.offset(b.end()) < current.size/4*3
-	if ss.next == nil && current.offset(b.end()) > current.size/2 {
+	if ss.next == nil && (current.offset(b.end()) > current.size/2 || ss.outdated(current)) {
 		ss.tasks.Ring()
 	}
 	return current
@@ -147,7 +151,7 @@ func (ss *segments) takeTrimmed(wanted func(oldest *segment, trimmed int) bool) 
 }
 
 func (ss *segments) recyclable(s *segment, _ int) bool {
-	return s.size >= ss.fullSize && s.size <= 2*ss.fullSize
+	return s.size >= ss.fullSize && s.size <= 2*ss.fullSize && !ss.outdated(s)
 }
 
 func (ss *segments) removeSurplus() error {
@@ -183,10 +187,12 @@ func (ss *segments) prepareNext() error {
 // name last, so a segment with a bad header is always damage.
 func (ss *segments) prepare(old *segment, size int64) (*segment, error) {
 	spare := ss.path(spareName)
-	s := &segment{size: max(size, minSegmentSize)}
+	ss.mu.Lock()
+	s := &segment{size: max(size, minSegmentSize), generation: ss.generation}
+	ss.mu.Unlock()
 	var err error
 	if old != nil {
-		s.size = old.size
+		s.size, s.generation = old.size, old.generation
 		err = errors.Join(old.file.Close(), ss.rename(ss.pathOf(old.sequence), spare))
 	} else {
 		err = ss.writeZeros(spare, s.size)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -85,7 +86,11 @@ func (c *outboxRelay) searchPage(ctx context.Context, site string, journals []sh
 		reads.Go(func() error {
 			for after := uint64(0); after < journal.Position; {
 				entries, err := c.entriesAfter(ctx, journal.Subject, after, 0)
-				if err != nil {
+				if refusal.Is(err, refusal.Expired) { // What it looks for is older still than the upgrade from which the period counts.
+					c.Log.Warn("old messages to a restored site may have expired, and are not sent again", "site", site, "from", journal.Subject)
+					finders[i].Found = nil
+					break
+				} else if err != nil {
 					err = fmt.Errorf("%s: %w", journal.Subject, err)
 					c.noteResend(resending{site: site, search: true}, err) // A round of reads that hang takes long.
 					return err

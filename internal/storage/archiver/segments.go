@@ -1,10 +1,13 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
@@ -97,14 +100,20 @@ func (s Segments) ReadAt(ctx context.Context, info segment.Info, p []byte, at in
 	return err
 }
 
-// Lists reports whether a shard's Sizes have a segment's object or its note.
-func (s Segments) Lists(sizes map[string]int64, info segment.Info) bool {
-	_, found := sizes[info.Name()]
-	_, noted := sizes[info.Name()+damagedSuffix]
-	return found || noted
+// Listing gives the segments of which a shard's Sizes have an object or a note, the oldest first.
+func (s Segments) Listing(sizes map[string]int64) (all []segment.Info) {
+	for name := range sizes {
+		if info, ok := segment.ParseName(strings.TrimSuffix(name, damagedSuffix)); ok {
+			all = append(all, info)
+		}
+	}
+	slices.SortFunc(all, func(a, b segment.Info) int {
+		return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.Name(), b.Name()))
+	})
+	return slices.Compact(all)
 }
 
-// Delete deletes those.
+// Delete deletes a segment's object and its note.
 func (s Segments) Delete(ctx context.Context, sizes map[string]int64, info segment.Info) error {
 	if _, noted := sizes[info.Name()+damagedSuffix]; noted {
 		if err := s.noteDamage(ctx, info, nil); err != nil {

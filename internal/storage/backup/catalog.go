@@ -32,9 +32,11 @@ var ErrNoBackup = errors.New("there is no such backup")
 type Catalog struct {
 	Store         archive.Store
 	Cluster, Site string
+	// Period is as in Config.
+	Period time.Duration
 }
 
-func (s *Service) catalog() Catalog { return Catalog{s.Archive, s.Cluster, s.Site} }
+func (s *Service) catalog() Catalog { return Catalog{s.Archive, s.Cluster, s.Site, s.Period} }
 
 func (c Catalog) folder(name string) string {
 	return fmt.Sprintf("%s/backups/%s/%s", c.Site, c.Cluster, name)

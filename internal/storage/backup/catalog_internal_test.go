@@ -20,7 +20,7 @@ func TestAContinuousBackupKeepsItsNewestSeriesAndOneForEachHourOfADay(t *testing
 		points = append(points, p)
 	}
 	for range 2 { // What is kept once is kept again.
-		points = kept(points, now)
+		points = Catalog{}.kept(points, now)
 		slices.Reverse(points)
 		require.Len(t, points, keptSeries+24)
 		require.Equal(t, now, points[len(points)-1].taken)
@@ -34,7 +34,7 @@ func TestASeriesThatLastsForHoursKeepsACutOfEach(t *testing.T) {
 	for at := now.Add(-5 * time.Hour); !at.After(now); at = at.Add(time.Minute) {
 		points = append(points, point{at, series{true, 1, 7}})
 	}
-	require.Len(t, kept(points, now), 2+5)
+	require.Len(t, Catalog{}.kept(points, now), 2+5)
 }
 
 func TestAnHeirIsKnownThoughTheEarlierSitesLastBackupWasTakenByHand(t *testing.T) {

@@ -24,7 +24,7 @@ const (
 	// A restore replays a series' log and fetches each of its parts. These bound both, and then a new series begins.
 	// A live state that is larger than seriesLogBytes is copied only as often as the log outgrows it.
 	seriesLogBytes = 1 << 30
-	seriesCuts     = 1200
+	seriesTime     = time.Hour
 	// auditEvery is how often the parts of a series are looked for, and one is read back.
 	auditEvery = 30 * time.Second
 )
@@ -218,7 +218,7 @@ func (c *continuous) run(ctx context.Context) {
 		if err == nil {
 			err = c.auditAndPublish(ctx)
 		}
-		if p := c.progress; p.LogBytes > max(seriesLogBytes, p.StateBytes) || len(p.Parts) > seriesCuts+int((p.StateBytes+p.LogBytes)/partBytes) {
+		if p := c.progress; p.LogBytes > max(seriesLogBytes, p.StateBytes) || len(p.Parts) > int(c.catalog().scaled(seriesTime)/cutEvery)+int((p.StateBytes+p.LogBytes)/partBytes) {
 			c.spent.Ring()
 		}
 		c.note(time.Time{}, err)

@@ -39,7 +39,7 @@ func (r *Reader) recallLosses(ctx context.Context, archives ...archive.Store) er
 			continue
 		}
 		if err := patiently(ctx, func() error {
-			times, err := Catalog{store, r.LiveCluster(), r.Summary.Site}.Losses(ctx)
+			times, err := Catalog{Store: store, Cluster: r.LiveCluster(), Site: r.Summary.Site}.Losses(ctx)
 			r.LastLoss = slices.Max(append(times, r.LastLoss))
 			return err
 		}); err != nil {

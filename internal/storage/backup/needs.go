@@ -17,7 +17,11 @@ import (
 )
 
 // Needs is which segments the backups in an archive rest on.
-type Needs struct{ points []need }
+type Needs struct {
+	points []need
+	// Alone says that no other site has a backup or a mark there.
+	Alone bool
+}
 
 // need is one point's. It rests on each shard's entries after its floor, through its count.
 type need struct {
@@ -51,21 +55,23 @@ func (c Catalog) Needs(ctx context.Context, siteID uint64, continuous bool, cach
 			cuts[p] = progress.Cut
 		}
 		own := continuous && p.series.continuous && p.series.siteID == siteID
-		needs.points = append(needs.points, need{p, cuts[p].GetShards(), own && time.Since(p.taken) < keptFor+time.Hour, own && newest})
+		needs.points = append(needs.points, need{p, cuts[p].GetShards(), own && time.Since(p.taken) < c.scaled(keptFor)+time.Hour, own && newest})
 		newest = newest && !own
 	}
 	if cache.cuts = cuts; continuous && newest {
 		return nil, errors.New("the continuous backup has yet to make its first point")
 	}
+	needs.Alone = !slices.ContainsFunc(found.points, func(p point) bool { return p.series.siteID != siteID })
 	return needs, c.checkNoStranger(ctx, siteID, found.points)
 }
 
 // checkNoStranger fails if a site has used the archive whose backups may be under another cluster's name, where no listing leads.
+// So it does for one with no continuous backup, since only that would show what the site needs if it still runs.
 func (c Catalog) checkNoStranger(ctx context.Context, siteID uint64, points []point) error {
 	marks, err := archiver.Segments{Store: c.Store, Site: c.Site}.Marks(ctx)
 	for id, name := range marks {
-		if id != 0 && id != siteID && !slices.ContainsFunc(points, func(p point) bool { return p.series.siteID == id }) {
-			return fmt.Errorf("another site of this name has used the archive; if it and all its backups are gone, delete %s", name)
+		if id != 0 && id != siteID && !slices.ContainsFunc(points, func(p point) bool { return p.series.siteID == id && p.series.continuous }) {
+			return fmt.Errorf("another site of this name has used the archive; if it has stopped, and has no backups under another cluster's name, delete %s", name)
 		}
 	}
 	return err

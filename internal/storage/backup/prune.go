@@ -27,13 +27,21 @@ const (
 	abandonedAfter = 90 * 24 * time.Hour
 )
 
+// scaled shortens a time in step with keptFor, where that is over half the period. Only tests can have so short a one.
+func (c Catalog) scaled(full time.Duration) time.Duration {
+	if c.Period == 0 || c.Period >= 2*keptFor {
+		return full
+	}
+	return max(time.Duration(float64(full)*float64(c.Period)/float64(2*keptFor)), 4*cutEvery)
+}
+
 // kept picks the points of a site's continuous backup that stay. The newest series has two, in case one is lost.
-func kept(points []point, now time.Time) (keep []point) {
+func (c Catalog) kept(points []point, now time.Time) (keep []point) {
 	seen, hours := map[series]int{}, map[time.Time]bool{}
 	for _, p := range slices.Backward(points) {
 		seen[p.series]++
-		hour := p.taken.Truncate(time.Hour)
-		if seen[p.series] == 1 && len(seen) <= keptSeries || seen[p.series] == 2 && len(seen) == 1 || !hours[hour] && now.Sub(p.taken) < keptFor {
+		hour := p.taken.Truncate(c.scaled(time.Hour))
+		if seen[p.series] == 1 && len(seen) <= keptSeries || seen[p.series] == 2 && len(seen) == 1 || !hours[hour] && now.Sub(p.taken) < c.scaled(keptFor) {
 			keep, hours[hour] = append(keep, p), true
 		}
 	}
@@ -41,8 +49,9 @@ func kept(points []point, now time.Time) (keep []point) {
 }
 
 // keepBeforeLosses adds to keep the last point before each abandonment, which may have the only copy of what was given up.
+// It goes once an entry has expired that was saved after it, which no wrong clock can bring about.
 // Only a later point can show that there was none. The pruner's own progress may be older than any.
-func (c Catalog) keepBeforeLosses(ctx context.Context, points, keep []point) ([]point, error) {
+func (c Catalog) keepBeforeLosses(ctx context.Context, points, keep []point, now *pb.Cut) ([]point, error) {
 	var later *pb.BackupProgress
 	doomed := func(i int) bool { return i >= 0 && !slices.Contains(keep, points[i]) }
 	for i, p := range slices.Backward(points) {
@@ -59,12 +68,21 @@ func (c Catalog) keepBeforeLosses(ctx context.Context, points, keep []point) ([]
 		if err != nil {
 			return nil, err
 		}
-		if doomed(i) && (later == nil || abandonedBetween(progress, later)) {
+		if doomed(i) && (later == nil || abandonedBetween(progress, later)) && !hasExpired(progress.Cut, now) {
 			keep = append(keep, p)
 		}
 		later = progress
 	}
 	return keep, nil
+}
+
+func hasExpired(cut, now *pb.Cut) bool {
+	for shard, then := range cut.GetShards()[:min(len(cut.GetShards()), len(now.GetShards()))] {
+		if now.Shards[shard].Floor > then.Entries {
+			return true
+		}
+	}
+	return false
 }
 
 // abandonedBetween reports whether a shard was forced on between two points.
@@ -94,7 +112,7 @@ func (c Catalog) prune(ctx context.Context, latest *pb.BackupProgress, now time.
 		return fmt.Errorf("%s does not list the backup that was just written", c.Store)
 	}
 	own := slices.DeleteFunc(slices.Clone(all), func(p point) bool { return !p.series.continuous || p.series.siteID != latest.SiteId })
-	keep, err := c.keepBeforeLosses(ctx, own, kept(own, now))
+	keep, err := c.keepBeforeLosses(ctx, own, c.kept(own, now), latest.Cut)
 	if err != nil {
 		return err
 	}
@@ -109,9 +127,9 @@ func (c Catalog) prune(ctx context.Context, latest *pb.BackupProgress, now time.
 		switch {
 		case s.siteID != latest.SiteId || !over:
 		case !hasPoint(all, s):
-			return longNotice
+			return c.scaled(longNotice)
 		case hasPoint(pruned, s) && !hasPoint(keep, s):
-			return shortNotice
+			return c.scaled(shortNotice)
 		}
 		return 0
 	})

@@ -43,7 +43,7 @@ func (s *shelf) List(ctx context.Context, folder string) iter.Seq2[archive.Objec
 	}
 }
 
-func (s *shelf) catalog() Catalog { return Catalog{s, "test", "yard"} }
+func (s *shelf) catalog() Catalog { return Catalog{Store: s, Cluster: "test", Site: "yard"} }
 
 // begin stores the one part of a new series.
 func (s *shelf) begin(continuous bool) *pb.BackupProgress {

@@ -31,6 +31,8 @@ const (
 	// stallTime bounds a backup that gets nowhere, or whose reader takes nothing.
 	stallTime  = time.Minute
 	pieceBytes = 1 << 20
+	// expiryNotice lets every leader hear of a backup before its cut. One that has not may let the cut's oldest segments expire.
+	expiryNotice = 2 * time.Second
 )
 
 // Config is a server, as backups need it.
@@ -45,7 +47,9 @@ type Config struct {
 	// ReadSegment returns a sound copy from wherever there is one, or says that the segment is lost.
 	ReadSegment func(context.Context, segment.Info) ([]byte, error)
 	// Archive is nil if the site has none.
-	Archive  archive.Store
+	Archive archive.Store
+	// Period is that after which history expires, or 0. The continuous backup reaches back for half of it at most.
+	Period   time.Duration
 	AskShard func(context.Context, uint32, *pb.Query) (*pb.Answer, error)
 	// WentBack is as in replica.Outside.
 	WentBack func(evidence string, at time.Time) bool
@@ -110,6 +114,9 @@ func (s *Service) Take(ctx context.Context, req *tesselv1.BackupRequest, send fu
 			cancel()
 		}
 		return err
+	}
+	if s.Period > 0 && progress == nil {
+		syncx.Sleep(ctx, expiryNotice)
 	}
 	take := st.toFile
 	if req.ToArchive {

@@ -59,8 +59,12 @@ type Config struct {
 	Archive     archive.Store
 	Continuous  bool
 	TakesBackup func() bool
-	Clock       env.Clock
-	Log         *slog.Logger
+	// These take old data out of the Raft log's files and the standbys'. Full says that the disk is short of room.
+	PurgeLog      func()
+	PurgeStandbys func(before time.Time)
+	Full          func() bool
+	Clock         env.Clock
+	Log           *slog.Logger
 }
 
 // Keeper is one server's part.
@@ -85,6 +89,12 @@ func SealWithin(period time.Duration) time.Duration { return period / slackParts
 
 // Run works until the context ends. It takes one shard at a time, which bounds its memory and its load on the hosts.
 func (k *Keeper) Run(ctx context.Context) {
+	for k.Period == 0 {
+		if !syncx.Sleep(ctx, mostPause) {
+			return
+		}
+		k.eachLed(ctx, k.holds, func(ctx context.Context, r *replica.Replica) (bool, error) { return false, k.lengthen(ctx, r) })
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	pause := min(k.Period/slackParts, mostPause)
@@ -93,6 +103,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			more = k.eachLed(ctx, k.holds, k.expireSpan)
 		}
 	})
+	tasks.Go(func() { k.keepPurging(ctx) })
 	if k.Archive != nil {
 		tasks.Go(func() {
 			for syncx.Sleep(ctx, pause) {
@@ -185,14 +196,15 @@ func (k *Keeper) period(r *replica.Replica) (time.Duration, error) {
 	return max(period, k.Period, k.IDMemory), nil
 }
 
-// lengthen has the log follow settings that are all longer than the confirmed period, so that to shorten them again needs another confirmation.
+// lengthen has the log follow settings that are all longer than the confirmed period, or all off, so that to shorten them again needs another confirmation.
 func (k *Keeper) lengthen(ctx context.Context, r *replica.Replica) error {
-	m, view, least := k.Map(), k.Roster.View(), k.Period
+	m, view, least, most := k.Map(), k.Roster.View(), k.Period, k.Period
 	for _, name := range serversOf(k.Map(), view) {
-		least = min(least, time.Duration(view.Heard[name].GetHistoryExpiry().GetPeriodMs())*time.Millisecond)
+		own := time.Duration(view.Heard[name].GetHistoryExpiry().GetPeriodMs()) * time.Millisecond
+		least, most = min(least, own), max(most, own)
 	}
 	row := r.State().Expiry()
-	if confirmed := shard.PeriodIn(m.GetEra()+shard.FirstEra, row); confirmed == 0 || confirmed >= uint64(least.Milliseconds()) {
+	if confirmed := shard.PeriodIn(m.GetEra()+shard.FirstEra, row); confirmed == 0 || most > 0 && confirmed >= uint64(least.Milliseconds()) {
 		return nil
 	}
 	return r.Command(ctx, Confirmation(m, least, time.UnixMilli(row.Keep.GivenUnixMs+1))) // An operator's later word prevails.

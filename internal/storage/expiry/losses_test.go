@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // forget has a shard go back to how it was before some work, by abandoning the two replicas that saw it.
@@ -89,5 +90,34 @@ func TestLostMessagesWhoseEntriesHaveExpiredAreShownAsAGap(t *testing.T) {
 			state, _, err := s.Load(t.Context(), s.client, receiver)
 			return err == nil && state == tally{1, 2}
 		})
+	})
+}
+
+func TestWhatAnAbandonmentLeftInTheArchiveGoesToo(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		s.archive, s.continuous = fault.NewArchive(1), true
+		s.found().confirm(period)
+		s.Kill("yard1")
+		s.fill(4)
+		time.Sleep(period / 2)
+		lost := s.objects()
+		require.NotEmpty(t, lost)
+		s.Kill("yard2", "yard3")
+		s.Disks["yard2"], s.Disks["yard3"] = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+		s.Start("yard1", "yard2", "yard3")
+		s.await("the site goes on", func() bool {
+			_, err := s.client.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Yes: true, OldDisks: true})
+			return err == nil
+		})
+		s.AwaitHealth()
+		s.CloseLoss()
+		clear(s.want)
+		s.client = s.Client()
+		s.fill(6)
+		time.Sleep(period / 2)
+		require.Subset(t, s.objects(), lost)
+		s.awaitExpiry()
+		s.await("the archive has none", func() bool { return len(s.objects()) == 0 })
+		s.requireStates()
 	})
 }

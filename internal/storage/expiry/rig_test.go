@@ -1,6 +1,7 @@
 package expiry_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,13 +84,13 @@ type site struct {
 	*tallies
 	client *client.Client
 	// These are given to the servers that start. settings has the periods that differ.
-	archive    archive.Store
-	continuous bool
-	localBytes int64
-	settings   map[string]time.Duration
-	clocks     map[string]*fault.Clock
-	unhosted   bool
-	ticks      atomic.Int64
+	archive                  archive.Store
+	continuous               bool
+	localBytes, segmentBytes int64
+	settings                 map[string]time.Duration
+	clocks                   map[string]*fault.Clock
+	unhosted                 bool
+	ticks                    atomic.Int64
 
 	mu sync.Mutex
 	// want is each subject's state, by the steps that were acknowledged.
@@ -119,7 +120,7 @@ func newSite(t *testing.T, servers int) *site {
 		if !differs {
 			own = period
 		}
-		cfg.KeepHistory, cfg.IDMemory, cfg.SegmentBytes = own, time.Second, 4<<10
+		cfg.KeepHistory, cfg.IDMemory, cfg.SegmentBytes = own, time.Second, cmp.Or(s.segmentBytes, 4<<10)
 		cfg.Archive, cfg.ContinuousBackup, cfg.LocalHistoryBytes = s.archive, s.continuous, s.localBytes
 		s.clocks[cfg.Name] = fault.NewClock(cfg.Env.Clock)
 		cfg.Env.Clock = s.clocks[cfg.Name]

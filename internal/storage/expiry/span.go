@@ -43,7 +43,7 @@ func (k *Keeper) expireSpan(ctx context.Context, r *replica.Replica) (bool, erro
 	}
 	span, err := k.dueSpan(r)
 	if span == nil {
-		return false, err
+		return false, cmp.Or(err, k.date(ctx, r))
 	}
 	var all beginnings
 	list := r.State().History()
@@ -68,6 +68,19 @@ func (k *Keeper) expireSpan(ctx context.Context, r *replica.Replica) (bool, erro
 	}
 	err = apply(ctx, r, &pb.Expire{Span: span, LastHash: all.lastHash})
 	return err == nil, err
+}
+
+// date is for a last segment from before format 7, or from a clock that was ahead.
+func (k *Keeper) date(ctx context.Context, r *replica.Replica) error {
+	now := r.Now()
+	if r.State().Expiry() == nil || now.UnixMS == 0 {
+		return nil
+	}
+	span, err := r.State().Undated(now.UnixMS + (k.Period / slackParts).Milliseconds())
+	if span == nil {
+		return err
+	}
+	return apply(ctx, r, &pb.Expire{Span: span, Dates: true})
 }
 
 // dueSpan returns nil if there is none, or something holds it back.

@@ -22,8 +22,9 @@ type sweeper struct {
 }
 
 type swept struct {
-	at  time.Duration
-	err error
+	at    time.Duration
+	floor uint64
+	err   error
 }
 
 func (k *Keeper) sweep(ctx context.Context, r *replica.Replica) (bool, error) {
@@ -37,12 +38,14 @@ func (k *Keeper) sweep(ctx context.Context, r *replica.Replica) (bool, error) {
 	if s.last == nil {
 		s.last = map[uint32]swept{}
 	}
-	err := k.deleteObjects(ctx, r)
-	s.last[r.Shard()] = swept{now, err}
+	floor := r.State().History().Floor()
+	err := k.deleteObjects(ctx, r, s.last[r.Shard()].floor)
+	s.last[r.Shard()] = swept{now, floor, err}
 	return false, err
 }
 
-func (k *Keeper) deleteObjects(ctx context.Context, r *replica.Replica) (held error) {
+// deleteObjects blames no replica that has come as far as the last sweep's floor, since each takes a moment to save a new one.
+func (k *Keeper) deleteObjects(ctx context.Context, r *replica.Replica, lastFloor uint64) (held error) {
 	_, err := k.period(r)
 	if err = cmp.Or(err, k.checkNoBackup()); err != nil {
 		return err
@@ -54,19 +57,25 @@ func (k *Keeper) deleteObjects(ctx context.Context, r *replica.Replica) (held er
 		return err
 	}
 	var needs *backup.Needs
-	for _, info := range list.All() {
-		if !list.Expired(info) || !objects.Lists(sizes, info) {
+	for _, info := range objects.Listing(sizes) {
+		if info.Shard != r.Shard() || !list.Expired(info) {
 			continue
 		}
 		if info.Through > floor {
-			held = cmp.Or(held, fmt.Errorf("%s may still need them, since it is away or behind", laggard))
+			if info.Through <= lastFloor {
+				held = cmp.Or(held, fmt.Errorf("%s may still need them, since it is away or behind", laggard))
+			}
 			continue
 		}
 		if needs == nil {
-			catalog := backup.Catalog{Store: k.Archive, Cluster: k.Cluster, Site: k.Site}
+			catalog := backup.Catalog{Store: k.Archive, Cluster: k.Cluster, Site: k.Site, Period: k.Period}
 			if needs, err = catalog.Needs(ctx, k.Map().GetSiteId(), k.Continuous, &k.sweeper.needs); err != nil {
 				return err
 			}
+		}
+		// One that is not on the list is from a history that was lost before the entry at the floor was saved, unless it is another site's.
+		if !list.Has(info) && !needs.Alone {
+			continue
 		}
 		if name, passes := needs.By(info); name != "" && !passes {
 			held = cmp.Or(held, fmt.Errorf("the backup %s needs them", name))

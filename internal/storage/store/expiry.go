@@ -17,6 +17,12 @@ func (s *Shard) NextSpan(now shard.Now, most shard.SpanLimits) (*pb.ExpirySpan, 
 	return read(s, func(r shard.Reader) (*pb.ExpirySpan, error) { return shard.NextSpan(r, now, most) })
 }
 
+// Undated is shard.Undated.
+func (s *Shard) Undated(afterUnixMS int64) (*pb.ExpirySpan, error) {
+	segments := uint64(len(s.Segments()))
+	return read(s, func(r shard.Reader) (*pb.ExpirySpan, error) { return shard.Undated(r, segments, afterUnixMS) })
+}
+
 // CountDueHistory is shard.CountDueHistory.
 func (s *Shard) CountDueHistory(now shard.Now, periodMS uint64, into *tesselv1.ShardExpiry) error {
 	_, err := read(s, func(r shard.Reader) (struct{}, error) {

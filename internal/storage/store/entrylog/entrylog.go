@@ -121,6 +121,11 @@ type EntryLog struct {
 	doomed atomic.Bool
 	// successor is the same entry log from a later start.
 	successor atomic.Pointer[EntryLog]
+	// preceded says that the one whose successor this is still has readers.
+	preceded atomic.Bool
+	// These spare Wipe what it has done.
+	startWiped bool
+	wipedTo    int64
 
 	mu sync.Mutex
 	// files has those that were read so far.
@@ -150,6 +155,7 @@ func (t *EntryLog) Release() (err error) {
 		for kept, _, _ := t.locate(next.front.Start); number < kept; number++ {
 			err = errors.Join(err, t.folder.retire(t.folder.path(t.ID, number)))
 		}
+		next.preceded.Store(false)
 		return errors.Join(err, next.Release())
 	}
 	for ; t.doomed.Load() && err == nil; number++ {
@@ -175,6 +181,7 @@ func (t *EntryLog) Delete() error {
 // before that are removed when this one's readers are done.
 func (t *EntryLog) YieldTo(next *EntryLog) error {
 	next.Retain()
+	next.preceded.Store(true)
 	t.successor.Store(next)
 	return t.Release()
 }
