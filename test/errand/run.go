@@ -12,7 +12,6 @@ import (
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/client"
 )
 
 const (
@@ -36,12 +35,19 @@ type record struct {
 
 type run struct {
 	record
-	client *client.Client
+	client Client
+}
+
+// Client is the Go client, or stands in for it.
+type Client interface {
+	tessel.Sender
+	API() tesselv1.SubjectsClient
+	Admin() tesselv1.AdminClient
 }
 
 // Run plays an errand of one site, whose courier is of another or the same. It fails if a promise was broken, or
 // ctx ends first. It discards what the errand parks, since a site with parked work is not well.
-func Run(ctx context.Context, c *client.Client, site, courierSite string, number int, random *rand.Rand) error {
+func Run(ctx context.Context, c Client, site, courierSite string, number int, random *rand.Rand) error {
 	r := &run{client: c}
 	r.subject, r.courier = fmt.Sprint(site, "/", kindName, "/", number), fmt.Sprint(courierSite, "/", kindName, "/courier-", number)
 	r.partner = fmt.Sprint(courierSite, "/", kindName, "/partner-", number)

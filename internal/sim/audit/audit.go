@@ -91,9 +91,26 @@ func (a *Auditor) Run(ctx context.Context) (err error) {
 		err = reach.Each(ctx, workers, owing, func(ctx context.Context, _ int, subject uint32) error { return a.copyOwing(ctx, subject, part) })
 	}
 	if err == nil {
+		err = a.noteExpired(ctx, part)
+	}
+	if err == nil {
 		part.Write(&record.Audited{At: a.Cluster.Now()})
 	}
 	return errors.Join(err, part.Close())
+}
+
+// noteExpired tells the checker which settled commitments the listings may have left out.
+func (a *Auditor) noteExpired(ctx context.Context, part *record.Writer) error {
+	for number, id := range a.Cluster.IDs {
+		if site := a.Cluster.Home(uint32(number)); site.Recall != nil {
+			found, err := site.Client.API().Describe(ctx, &tesselv1.DescribeRequest{Subject: id})
+			if err != nil && !refusal.Is(err, refusal.NotFound) {
+				return err
+			}
+			part.Write(&record.Expired{Subject: uint32(number), Through: found.GetHistoryBegins().GetAfter()})
+		}
+	}
+	return nil
 }
 
 func (a *Auditor) intervene(ctx context.Context) error {
@@ -117,7 +134,7 @@ func (a *Auditor) copyJournal(ctx context.Context, subject uint32) error {
 	request := &tesselv1.ReadJournalRequest{Subject: a.Cluster.IDs[subject], Raw: true, After: a.copies[subject].position}
 	for {
 		copied := record.Journal{Subject: subject, Began: site.Now()}
-		page, err := site.Client.API().ReadJournal(ctx, request)
+		page, err := site.API().ReadJournal(ctx, request)
 		if err != nil && !refusal.Is(err, refusal.NotFound) {
 			return fmt.Errorf("reading the journal of %s: %w", request.Subject, err)
 		}

@@ -172,7 +172,7 @@ func (s *subject) concludeCommitments() {
 		}
 	}
 	for _, m := range s.journal.commitments {
-		if !m.listed && c.audited && !c.gaps {
+		if expired := isFinal(m.state) && m.opened <= s.expired; !m.listed && !expired && c.audited && !c.gaps {
 			s.broke(Commitments, "a commitment vanished", m.fact(), found("the list of commitments does not have it"))
 		}
 		s.checkOutcome(m)

@@ -129,6 +129,11 @@ func (l *loader) apply(item record.Item) error {
 			s.listed = append(s.listed, new(tesselv1.Commitment))
 			return s.listed[len(s.listed)-1].UnmarshalVT(item.Raw)
 		})
+	case *record.Expired:
+		return l.with(item.Subject, func(s *subject) error {
+			s.expired = item.Through
+			return nil
+		})
 	case *record.Journal:
 		return errors.New("a journal page belongs in a part of journals")
 	}

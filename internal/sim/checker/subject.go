@@ -36,6 +36,7 @@ type subject struct {
 	// started has when the outside system began each step's action.
 	started map[record.StepID]record.Time
 	listed  []*tesselv1.Commitment
+	expired uint64   // the last position that has
 	faults  []*fault // that named it or struck its host
 	outages []*fault // that took its tractor offline
 	journal journal

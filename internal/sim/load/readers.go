@@ -100,7 +100,7 @@ func (r *reader) write(read *record.Read) {
 // stay reads through the next server until it is time to change, or the connection fails.
 func (r *reader) stay(ctx context.Context) {
 	r.turn++
-	server := r.servers[r.turn%len(r.servers)].API()
+	server := r.site.Recall.Around(r.servers[r.turn%len(r.servers)].API())
 	ctx, leave := context.WithTimeout(ctx, scenario.ReconnectEvery)
 	var glancing sync.WaitGroup
 	glancing.Go(func() {
@@ -133,6 +133,11 @@ func (r *reader) follow(ctx context.Context, server tesselv1.SubjectsClient) {
 	for err == nil {
 		var page *tesselv1.JournalPage
 		if page, err = stream.Recv(); err == nil {
+			r.take(page)
+		}
+	}
+	if refusal.Is(err, refusal.Expired) {
+		if page, err := server.ReadJournal(ctx, r.cursor); err == nil {
 			r.take(page)
 		}
 	}

@@ -34,6 +34,8 @@ type Site struct {
 	credential string
 	// Intercept, if set, sees every call of the site's operators.
 	Intercept grpc.UnaryClientInterceptor
+	// Recall is set if the site's history expires.
+	Recall Recall
 }
 
 // Now is the time for the record.

@@ -27,6 +27,7 @@ const (
 	kindReport
 	kindMachineUse
 	kindStop
+	kindExpired
 )
 
 // blanks has one item of each kind, in order, to decode into.
@@ -34,7 +35,7 @@ func blanks() []Item {
 	return []Item{
 		&History{}, &Sent{}, &Answer{}, &Synced{}, &Read{}, &Glance{}, &Action{}, &Fault{},
 		&Lifted{}, &Placement{}, &Drained{}, &Usage{}, &Journal{}, &Commitment{}, &Audited{}, &Ousted{},
-		&Footprint{}, &Report{}, &MachineUse{}, &Stop{},
+		&Footprint{}, &Report{}, &MachineUse{}, &Stop{}, &Expired{},
 	}
 }
 
@@ -211,6 +212,12 @@ func (m *Commitment) fields(c *coder) kind {
 	number(c, &m.Subject)
 	c.bytes(&m.Raw)
 	return kindCommitment
+}
+
+func (e *Expired) fields(c *coder) kind {
+	number(c, &e.Subject)
+	number(c, &e.Through)
+	return kindExpired
 }
 
 func (a *Audited) fields(c *coder) kind {

@@ -292,5 +292,11 @@ type Commitment struct {
 	Raw []byte
 }
 
+// Expired says that a subject's entries had expired through a position, once its commitments were listed.
+type Expired struct {
+	Subject uint32
+	Through uint64
+}
+
 // Audited says that the whole audit was made.
 type Audited struct{ At Time }

@@ -34,6 +34,7 @@ var everyKind = []record.Item{
 	&record.Usage{Server: "s", CPU: 1, PeakBytes: 2, Flush: 3},
 	&record.Journal{Subject: 1, Began: 2, Entries: []record.Link{{Raw: []byte("raw"), Hash: []byte("hash")}}, Complete: true},
 	&record.Commitment{Subject: 1, Raw: []byte("raw")},
+	&record.Expired{Subject: 1, Through: 2},
 	&record.Audited{At: 1},
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
@@ -125,11 +126,12 @@ func (b *bookings) berth(number int) (_ berth, exists bool) {
 
 func (b *bookings) demand(ctx context.Context, at *reach.Site, number int) error {
 	page, err := at.Client.API().ListCommitments(ctx, &tesselv1.ListCommitmentsRequest{Key: berthKey(number)})
-	if err != nil {
+	expired := at.Recall != nil && (page.GetSomeExpired() || refusal.Is(err, refusal.Expired))
+	if err != nil && !expired {
 		return err
 	}
 	listed, doubted := map[string]bool{}, false
-	for _, c := range page.Commitments {
+	for _, c := range page.GetCommitments() {
 		if isOpen(c) {
 			owner, err := at.Client.API().Describe(ctx, &tesselv1.DescribeRequest{Subject: c.Subject})
 			return errors.Join(fmt.Errorf("commitment %s is left waiting: %v", c.Id, owner), err)
@@ -138,14 +140,14 @@ func (b *bookings) demand(ctx context.Context, at *reach.Site, number int) error
 	}
 	seen, _ := b.berth(number)
 	for _, id := range seen.saved {
-		if !listed[id] {
+		if !listed[id] && !expired {
 			return fmt.Errorf("commitment %s is not among %v", id, page)
 		}
 	}
 	switch {
 	case seen.booked > 1:
 		return fmt.Errorf("it was booked %d times: %v", seen.booked, page)
-	case len(listed) > 0 && seen.calls == 0 && !doubted:
+	case len(listed) > 0 && seen.calls == 0 && !doubted && !expired:
 		return fmt.Errorf("it was denied to all: %v", page)
 	}
 	return nil

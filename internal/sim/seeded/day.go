@@ -41,6 +41,8 @@ type Day struct {
 	// LocalHistory is each server's limit, on a day with an archive.
 	LocalHistory     int64
 	ContinuousBackup bool
+	// KeepHistory is the period, on a day with expiry. ExpiresEarlyBy plants a fault: the servers are given a shorter one.
+	KeepHistory, ExpiresEarlyBy time.Duration
 	// Mischief is the other faults.
 	Mischief []Mischief
 	// Extras is what it has on top of the plain day of its seed.
@@ -62,6 +64,9 @@ func (d *Day) String() string {
 	fmt.Fprintf(&text, "# extras: %v\n", d.Extras)
 	if d.has(Archive) {
 		fmt.Fprintf(&text, "# local history %d, continuous backup %v\n", d.LocalHistory, d.ContinuousBackup)
+	}
+	if d.has(Expiry) {
+		fmt.Fprintf(&text, "# history is kept for %v\n", d.KeepHistory)
 	}
 	for _, m := range d.Mischief {
 		fmt.Fprintf(&text, "# at %v: %s for %v\n", m.At, m.Kind, m.For)

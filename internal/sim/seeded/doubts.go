@@ -49,7 +49,7 @@ func (m *meddler) lostReply(owed *tesselv1.Commitment) bool {
 func hostsByEpoch(ctx context.Context, at *reach.Site, subject *tesselv1.Description) (map[uint64]*tesselv1.Host, error) {
 	hosts := map[uint64]*tesselv1.Host{}
 	for request := (&tesselv1.ReadJournalRequest{Subject: subject.Subject}); request.After < subject.Position; {
-		page, err := at.Client.API().ReadJournal(ctx, request)
+		page, err := at.API().ReadJournal(ctx, request)
 		if err != nil || len(page.Entries) == 0 {
 			return hosts, err
 		}

@@ -29,6 +29,8 @@ const (
 	Labels Extra = "labels"
 	// Questions makes questions of half of Mail's messages. A day with Upgrade has none.
 	Questions Extra = "questions"
+	// Expiry has history expire after some seconds, from when an operator can confirm that until all of the day's has.
+	Expiry Extra = "expiry"
 	// OldKeys is commitments that choose keys of every age again.
 	OldKeys Extra = "old-keys"
 	// WrongClock sets one server's clock far out, for seconds on end.
@@ -62,10 +64,10 @@ const (
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, Terms, OldKeys, Long, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, NoOverride, Restore, Rooms, Questions, Labels, Stops, Mending}
+var Extras = []Extra{Mail, Terms, OldKeys, Long, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, NoOverride, Restore, Rooms, Expiry, Questions, Labels, Stops, Mending}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, Terms: 2, OldKeys: 2, Long: 3, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, NoOverride: 2, Restore: 4, Rooms: 2, Questions: 1, Labels: 1, Stops: 4, Mending: 4}
+var rarity = map[Extra]int{Mail: 1, Terms: 2, OldKeys: 2, Long: 3, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, NoOverride: 2, Restore: 4, Rooms: 2, Expiry: 6, Questions: 1, Labels: 1, Stops: 4, Mending: 4}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24
@@ -135,6 +137,7 @@ func (a *author) loadOfCommitments(options string) {
 
 func (a *author) extraFaults() {
 	a.drawArchive()
+	a.drawExpiry()
 	a.roomFaults()
 	a.times(Terms, 2, func() {
 		if len(a.yard.groups) > 0 {

@@ -33,6 +33,8 @@ type fleet struct {
 	lifts    *lifts
 	bookings *bookings
 	mishaps  *mishaps
+	// scribe is nil on a day without expiry.
+	scribe   *scribe
 	machines []*machine
 	sites    []*site
 	// spoke has a channel for each topic of log lines. It offers each process as
@@ -46,6 +48,9 @@ func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
 	f := &fleet{day: day, plan: plan, log: log, lifts: newLifts(), bookings: newBookings(), mishaps: newMishaps(), archive: fault.NewArchive(day.Seed), network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
 	for topic := range f.spoke {
 		f.spoke[topic] = make(chan *machine)
+	}
+	if day.has(Expiry) {
+		f.scribe = newScribe(day.KeepHistory)
 	}
 	nemesis.SetDistances(plan, &f.network.Cuts)
 	var peers []string
@@ -84,6 +89,7 @@ func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 			cfg.CacheBytes = sizes[int(number)%len(sizes)]
 		}
 		f.giveArchive(&cfg)
+		cfg.KeepHistory, cfg.IDMemory = f.day.setting(), f.day.setting()
 	}
 	if f.day.retires() {
 		cfg.Kinds = slices.Clip(append(cfg.Kinds, errand.Kind().Hosted()))
@@ -113,7 +119,7 @@ func (f *fleet) forRunner() runner.Fleet {
 	sturdy := func(name string) env.Env {
 		return env.Env{Machine: name, FS: vfs.NewMem(), Net: f.network.Boot(name), Clock: fault.NewFakeClock()}
 	}
-	whole := runner.Fleet{Network: &nemesis.Wiring{Cuts: &f.network.Cuts}, Outside: sturdy(nemesis.Outside), OutsideAddress: outsideAddress}
+	whole := runner.Fleet{Network: &nemesis.Wiring{Cuts: &f.network.Cuts}, Outside: sturdy(nemesis.Outside), OutsideAddress: outsideAddress, Recall: f.recall()}
 	for _, s := range f.sites {
 		whole.Callers = append(whole.Callers, sturdy(nemesis.CallersOf(s.name)))
 	}

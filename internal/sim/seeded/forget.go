@@ -181,7 +181,7 @@ func (f *forgetting) awaitRepair(ctx context.Context, gone string) *tesselv1.Sit
 }
 
 func (m *meddler) entryAt(ctx context.Context, subject string, position uint64) (*tesselv1.JournalEntry, error) {
-	page, err := m.cluster.Sites[0].Client.API().ReadJournal(ctx, &tesselv1.ReadJournalRequest{Subject: subject, After: position - 1, Limit: 1, AnyHistory: true})
+	page, err := m.cluster.Sites[0].API().ReadJournal(ctx, &tesselv1.ReadJournalRequest{Subject: subject, After: position - 1, Limit: 1, AnyHistory: true})
 	if len(page.GetEntries()) == 0 {
 		return nil, err
 	}

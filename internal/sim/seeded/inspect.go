@@ -88,11 +88,11 @@ func isOpen(owed *tesselv1.Commitment) bool { return owed.State == tesselv1.Comm
 
 // compareReplicas opens the stores of the stopped servers. Every replica must
 // have each journal, byte for byte, as far as it was described.
-func (e *ending) compareReplicas() error {
+func (e *ending) compareReplicas(recall reach.Recall) error {
 	first := map[string][]*tesselv1.JournalEntry{}
 	for _, m := range e.machines {
 		if m.stores() && m.installed {
-			if err := e.compareWith(m, first); err != nil {
+			if err := e.compareWith(m, recall, first); err != nil {
 				return fmt.Errorf("the replicas on %s: %w", m.cfg.Name, err)
 			}
 		}
@@ -100,7 +100,7 @@ func (e *ending) compareReplicas() error {
 	return nil
 }
 
-func (e *ending) compareWith(m *machine, first map[string][]*tesselv1.JournalEntry) error {
+func (e *ending) compareWith(m *machine, recall reach.Recall, first map[string][]*tesselv1.JournalEntry) error {
 	stored, err := store.Open(store.Config{FS: m.last.memory, Dir: storeDir, SegmentDir: segmentDir, Site: e.name})
 	if err != nil {
 		return m.unlessScarred(err)
@@ -111,7 +111,7 @@ func (e *ending) compareWith(m *machine, first map[string][]*tesselv1.JournalEnt
 		if !slices.Contains(e.status.Shards[subject.Shard].Replicas, m.cfg.Name) {
 			continue
 		}
-		journal, err := readJournal(stored, subject)
+		journal, err := readJournal(stored, recall, subject)
 		if err != nil {
 			return m.unlessScarred(fmt.Errorf("%s: %w", subject.Subject, err))
 		}
@@ -131,18 +131,24 @@ func (e *ending) compareWith(m *machine, first map[string][]*tesselv1.JournalEnt
 	return nil
 }
 
-func readJournal(stored *store.Store, subject *tesselv1.Description) (journal []*tesselv1.JournalEntry, err error) {
+func readJournal(stored *store.Store, recall reach.Recall, subject *tesselv1.Description) (journal []*tesselv1.JournalEntry, err error) {
 	shard, err := stored.Shard(subject.Shard)
 	if err != nil {
 		return nil, err
 	}
 	for uint64(len(journal)) < subject.Position {
 		read := &tesselv1.ReadJournalRequest{Subject: subject.Subject, After: uint64(len(journal)), Raw: true}
-		answer := shard.Query(&pb.Query{Query: &pb.Query_Journal{Journal: read}})
-		if len(answer.GetJournal().GetEntries()) == 0 {
-			return nil, fmt.Errorf("it has %d of %d entries: %v", len(journal), subject.Position, answer)
+		page, err := recall.Read(read, func(read *tesselv1.ReadJournalRequest) (*tesselv1.JournalPage, error) {
+			answer := shard.Query(&pb.Query{Query: &pb.Query_Journal{Journal: read}})
+			if refused := answer.GetRefusal(); refused != nil {
+				return nil, refused
+			}
+			return answer.GetJournal(), nil
+		})
+		if len(page.GetEntries()) == 0 {
+			return nil, errors.Join(fmt.Errorf("it has %d of %d entries", len(journal), subject.Position), err)
 		}
-		journal = append(journal, answer.GetJournal().Entries...)
+		journal = append(journal, page.Entries...)
 	}
 	return journal[:subject.Position], nil
 }

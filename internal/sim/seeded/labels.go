@@ -30,6 +30,9 @@ func checkLabels(subject *tesselv1.Description, journal []*tesselv1.JournalEntry
 			due = nil
 		}
 	}
+	if subject.Retired && subject.HistoryBegins.GetAfter() == subject.Position {
+		clear(labels)
+	}
 	if !maps.Equal(labels, subject.Labels) || !proto.Equal(due, subject.Due) {
 		return fmt.Errorf("%s has the labels %v and the due time %v, and its journal leaves %v and %v", subject.Subject, subject.Labels, subject.Due, labels, due)
 	}

@@ -232,6 +232,9 @@ func (m *machine) boot(disk scenario.Disk) {
 	l.freezer.set(m.paused)
 	cfg := m.cfg
 	cfg.Env = l.freezer.wrap(env.Env{Machine: fmt.Sprint(cfg.Name, "/", m.boots), Hardware: cfg.Name, FS: l.disk, Net: m.network.Boot(cfg.Name)})
+	if m.scribe != nil {
+		cfg.Env.FS = watchedDisk{l.disk, m.scribe}
+	}
 	cfg.Log = slog.New(processLog{m.log.Handler(), m, l.ctx}).With("server", cfg.Name)
 	m.life, m.last, m.starts = l, l, append(m.starts, time.Now())
 	m.setDisk()

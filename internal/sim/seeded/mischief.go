@@ -103,6 +103,9 @@ func (m *meddler) meddle(ctx context.Context, cluster *reach.Cluster) {
 	if m.day.mends() {
 		busy.Go(func() { m.unmended = m.mendMishaps(ctx) })
 	}
+	if m.day.has(Expiry) {
+		busy.Go(func() { _ = m.confirmPeriod(ctx, m.day.setting()) }) // It is asked again after the day.
+	}
 	if m.day.has(OldKeys) {
 		busy.Go(func() { m.bookBerths(ctx) })
 	}

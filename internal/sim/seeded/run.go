@@ -32,6 +32,9 @@ func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err e
 		endings, unrecovered = m.inspect(ctx, cluster)
 		unrecovered = errors.Join(unrecovered, demandSynced(ctx, cluster, fleet.Crews), m.demandExpiry(ctx), m.demandBookings(ctx), m.errands, m.unmended, day.demandLookups(ctx, cluster), m.decisions.demandLastWords(endings), m.demandReasonsForDoubt(ctx, endings), m.demandBackups(ctx, endings))
 		if unrecovered == nil {
+			unrecovered = m.demandAllExpired(ctx, endings)
+		}
+		if unrecovered == nil {
 			endings, unrecovered = m.forget(ctx, endings)
 		}
 		if day.CacheBytes != nil {
@@ -52,10 +55,13 @@ func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err e
 		log.Warn(warning)
 	}
 	for _, e := range endings {
-		unrecovered = errors.Join(unrecovered, e.compareReplicas())
+		unrecovered = errors.Join(unrecovered, e.compareReplicas(m.recall()))
 		if day.CacheBytes != nil {
 			unrecovered = errors.Join(unrecovered, e.compareRows())
 		}
+	}
+	if m.scribe != nil {
+		unrecovered = errors.Join(unrecovered, m.scribe.breach)
 	}
 	result, err := checker.Check(job.Record)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 )
 
@@ -23,7 +24,9 @@ func (d *Day) demandLookups(ctx context.Context, cluster *reach.Cluster) error {
 				return nil
 			}
 			found, err := site.Client.API().GetCommitment(ctx, &tesselv1.GetCommitmentRequest{Subject: listed.Subject, Id: listed.Id})
-			if err != nil {
+			if site.Recall != nil && refusal.Is(err, refusal.Expired) {
+				return nil
+			} else if err != nil {
 				return fmt.Errorf("commitment %s of %s is listed, but: %w", listed.Id, listed.Subject, err)
 			}
 			if !proto.Equal(found.Settlement, listed.Settlement) {

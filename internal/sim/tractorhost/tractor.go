@@ -129,7 +129,10 @@ func (t *tractor) learnVerdicts(ctx context.Context, booted edge.Status) error {
 }
 
 func (t *tractor) recordVerdicts(ctx context.Context, saved uint64, at record.Time) error {
-	page, err := reach.Read(ctx, t.servers, tesselv1.SubjectsClient.ReadJournal, &tesselv1.ReadJournalRequest{Subject: t.id, After: max(saved, 1) - 1, Limit: 1})
+	last := &tesselv1.ReadJournalRequest{Subject: t.id, After: max(saved, 1) - 1, Limit: 1}
+	page, err := t.crew.Recall.Read(last, func(request *tesselv1.ReadJournalRequest) (*tesselv1.JournalPage, error) {
+		return reach.Read(ctx, t.servers, tesselv1.SubjectsClient.ReadJournal, request)
+	})
 	if err != nil && !refusal.Is(err, refusal.WrongCursor) && !refusal.Is(err, refusal.NotFound) {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/load"
+	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
@@ -37,7 +38,9 @@ type Config struct {
 	Operator *pki.Keys
 	// Lease is 0 for the product's default.
 	Lease time.Duration
-	Log   *slog.Logger
+	// Recall is set if history expires.
+	Recall reach.Recall
+	Log    *slog.Logger
 }
 
 // Seat is one tractor's machine.
