@@ -21,7 +21,7 @@ func inExpiringYard(t *testing.T, test func(*testing.T, *yard)) {
 		adjust := y.Adjust
 		y.Adjust = func(cfg *node.Config) {
 			adjust(cfg)
-			cfg.KeepHistory, cfg.IDMemory = period, time.Second
+			cfg.KeepHistory, cfg.IDMemory = period, func() time.Duration { return time.Second }
 		}
 	})
 }

@@ -76,7 +76,8 @@ type Config struct {
 	ContinuousBackup  bool
 	// KeepHistory is the period after which history expires, once that is confirmed. IDMemory is as in expiry.Config.
 	// No setting leads here until the feature is whole; journal/expiry.md has what it gains and what remains.
-	KeepHistory, IDMemory time.Duration
+	KeepHistory time.Duration
+	IDMemory    func() time.Duration
 	// DataDir is empty on a worker, which stores nothing and takes no calls.
 	DataDir               string
 	PeerListen, APIListen string

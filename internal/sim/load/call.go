@@ -38,6 +38,8 @@ type call struct {
 	overheard, patient bool
 	// retryAt ends this try, and giveUpAt the last.
 	retryAt, giveUpAt time.Time
+	// asked is as in reach.Asking. A patient call has none.
+	asked func()
 }
 
 func (k *call) start() {
@@ -113,7 +115,9 @@ func (k *call) overhear() {
 }
 
 func (k *call) end(answer *record.Answer) {
-	k.part.Write(answer)
+	if k.part.Write(answer); k.asked != nil {
+		k.asked()
+	}
 	if answer.Status == record.Saved && !k.extra {
 		k.counts.Saved.Add(1)
 	}

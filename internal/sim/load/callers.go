@@ -87,11 +87,11 @@ func (c *callers) send(step *scenario.Step, meant record.Time) {
 	c.counts.Sending(&sent)
 	if step.Repeat > 0 {
 		c.counts.Waiting.Add(1)
-		second := &call{callers: c, request: request.CloneVT(), extra: true}
+		second := &call{callers: c, request: request.CloneVT(), extra: true, asked: c.site.Asking.Begin(c.group.Context())}
 		second.after(step.Repeat, second.start)
 	}
 	c.counts.Waiting.Add(1)
-	(&call{callers: c, request: request}).start()
+	(&call{callers: c, request: request, asked: c.site.Asking.Begin(c.group.Context())}).start()
 }
 
 // ends reports whether the cluster will not answer otherwise if it is asked again.

@@ -34,8 +34,9 @@ type Site struct {
 	credential string
 	// Intercept, if set, sees every call of the site's operators.
 	Intercept grpc.UnaryClientInterceptor
-	// Recall is set if the site's history expires.
+	// These are set if the site's history expires.
 	Recall Recall
+	Asking *Asking
 }
 
 // Now is the time for the record.

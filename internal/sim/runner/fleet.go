@@ -35,8 +35,9 @@ type Fleet struct {
 	Meter func() record.MachineUse
 	// Intercept, if set, sees every call that the scenario's operators make.
 	Intercept grpc.UnaryClientInterceptor
-	// Recall is set if history expires.
+	// These are set if history expires.
 	Recall reach.Recall
+	Asking *reach.Asking
 	// Meddle, if set, runs from time 0 beside the scenario's faults, and lifts its own before it returns.
 	Meddle func(context.Context, *reach.Cluster)
 	// Inspect, if set, runs after the audit, while the servers are still up.

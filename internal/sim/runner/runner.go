@@ -45,7 +45,7 @@ func Run(ctx context.Context, job *Job, fleet Fleet) (outcome Outcome, err error
 	}
 	defer r.cluster.Close()
 	for _, site := range r.cluster.Sites {
-		site.Intercept, site.Recall = fleet.Intercept, fleet.Recall
+		site.Intercept, site.Recall, site.Asking = fleet.Intercept, fleet.Recall, fleet.Asking
 	}
 	system.ReportBy(outside.Reporting{MayForget: job.Plan.CanAsk, Stops: job.Plan.Stops, API: func(subject uint32) tesselv1.SubjectsClient {
 		return r.cluster.Sites[job.Plan.SiteOf(subject)].Client.API()

@@ -85,8 +85,9 @@ func (m *meddler) demandBackups(ctx context.Context, endings []*ending) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, backup.MostLoss)
 	defer cancel()
+	described := time.Now()
 	for _, e := range endings {
-		if err := syncx.Insist(ctx, 3*time.Second, func() error { return m.checkBackup(ctx, e) }); err != nil {
+		if err := syncx.Insist(ctx, 3*time.Second, func() error { return m.checkBackup(ctx, e, described) }); err != nil {
 			return fmt.Errorf("the continuous backup of %s: %w", e.name, err)
 		}
 	}
@@ -97,7 +98,7 @@ func (f *fleet) catalog(s *site) backup.Catalog {
 	return backup.Catalog{Store: f.archive, Cluster: s.machines[0].cfg.Cluster, Site: s.name}
 }
 
-func (m *meddler) checkBackup(ctx context.Context, e *ending) error {
+func (m *meddler) checkBackup(ctx context.Context, e *ending, describedAt time.Time) error {
 	from, err := m.catalog(e.site).Open(ctx, "")
 	if err != nil {
 		return err
@@ -114,7 +115,8 @@ func (m *meddler) checkBackup(ctx context.Context, e *ending) error {
 	if err = errors.Join(from.Verify(ctx, scratch), scratch.Close()); err == nil && from.Summary.MissingSegments > 0 {
 		return fmt.Errorf("the backup lacks %v", from.Summary.MissingObjects)
 	}
-	if err == nil && from.Summary.Entries < described {
+	lacksOnlyExpired := m.day.has(Expiry) && from.Summary.Taken.AsTime().After(describedAt)
+	if err == nil && from.Summary.Entries < described && !lacksOnlyExpired {
 		return fmt.Errorf("it has %d of %d entries", from.Summary.Entries, described)
 	}
 	return err

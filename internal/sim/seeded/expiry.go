@@ -21,6 +21,16 @@ func (a *author) drawExpiry() {
 	a.times(Expiry, 1, func() { a.day.KeepHistory = pick(a.dice, 4*time.Second, 8*time.Second) })
 }
 
+// frozenFor is the most by which a leader's clocks may have stood still when it dated a seal.
+func frozenFor(plan *scenario.Plan) (sum time.Duration) {
+	for _, hit := range plan.Hits {
+		if hit.Fault.Verb == scenario.Pause {
+			sum += hit.Until - hit.At
+		}
+	}
+	return sum
+}
+
 // recall is nil on a day without expiry.
 func (f *fleet) recall() reach.Recall {
 	if f.scribe == nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/behaviour/serving"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/sim/nemesis"
+	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 	"github.com/tessel-freight/tessel/test/errand"
@@ -33,8 +34,9 @@ type fleet struct {
 	lifts    *lifts
 	bookings *bookings
 	mishaps  *mishaps
-	// scribe is nil on a day without expiry.
+	// These are nil on a day without expiry.
 	scribe   *scribe
+	asking   *reach.Asking
 	machines []*machine
 	sites    []*site
 	// spoke has a channel for each topic of log lines. It offers each process as
@@ -50,7 +52,7 @@ func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
 		f.spoke[topic] = make(chan *machine)
 	}
 	if day.has(Expiry) {
-		f.scribe = newScribe(day.KeepHistory)
+		f.scribe, f.asking = newScribe(day.KeepHistory-frozenFor(plan)), new(reach.Asking)
 	}
 	nemesis.SetDistances(plan, &f.network.Cuts)
 	var peers []string
@@ -89,7 +91,7 @@ func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 			cfg.CacheBytes = sizes[int(number)%len(sizes)]
 		}
 		f.giveArchive(&cfg)
-		cfg.KeepHistory, cfg.IDMemory = f.day.setting(), f.day.setting()
+		cfg.KeepHistory, cfg.IDMemory = f.day.setting(), f.asking.Longest
 	}
 	if f.day.retires() {
 		cfg.Kinds = slices.Clip(append(cfg.Kinds, errand.Kind().Hosted()))
@@ -119,7 +121,7 @@ func (f *fleet) forRunner() runner.Fleet {
 	sturdy := func(name string) env.Env {
 		return env.Env{Machine: name, FS: vfs.NewMem(), Net: f.network.Boot(name), Clock: fault.NewFakeClock()}
 	}
-	whole := runner.Fleet{Network: &nemesis.Wiring{Cuts: &f.network.Cuts}, Outside: sturdy(nemesis.Outside), OutsideAddress: outsideAddress, Recall: f.recall()}
+	whole := runner.Fleet{Network: &nemesis.Wiring{Cuts: &f.network.Cuts}, Outside: sturdy(nemesis.Outside), OutsideAddress: outsideAddress, Recall: f.recall(), Asking: f.asking}
 	for _, s := range f.sites {
 		whole.Callers = append(whole.Callers, sturdy(nemesis.CallersOf(s.name)))
 	}

@@ -19,7 +19,8 @@ import (
 
 // scribe copies each segment as it reaches a disk. Only segments expire, so no fault can make it miss an entry, as it could a reader.
 type scribe struct {
-	period time.Duration
+	// leastAge is the period, less what no clock may have counted.
+	leastAge time.Duration
 
 	mu    sync.Mutex
 	files map[segment.Info]bool
@@ -40,8 +41,8 @@ type sealedEntry struct {
 	sealed time.Time
 }
 
-func newScribe(period time.Duration) *scribe {
-	return &scribe{period: period, files: map[segment.Info]bool{}, entries: map[place][]sealedEntry{}}
+func newScribe(leastAge time.Duration) *scribe {
+	return &scribe{leastAge: leastAge, files: map[segment.Info]bool{}, entries: map[place][]sealedEntry{}}
 }
 
 // watchedDisk shows a scribe the files that get their names on it.
@@ -91,8 +92,8 @@ func (s *scribe) recall(subject string, begins *tesselv1.HistoryStart) (journal 
 			return nil, fmt.Errorf("%s begins with %v, to which no sealed entry at %d leads", subject, begins, position)
 		}
 		found, entry := all[i], new(tesselv1.Entry)
-		if age := time.Since(found.sealed); age < s.period {
-			return nil, fmt.Errorf("entry %d of %s has expired only %v after it was sealed, with a period of %v", position, subject, age, s.period)
+		if age := time.Since(found.sealed); age < s.leastAge {
+			return nil, fmt.Errorf("entry %d of %s has expired only %v after it was sealed, and not %v", position, subject, age, s.leastAge)
 		}
 		if err := entry.UnmarshalVT(found.raw); err != nil {
 			return nil, err

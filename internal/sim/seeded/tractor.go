@@ -40,7 +40,7 @@ func (f *fleet) addTractors(whole *runner.Fleet, evidence *record.Record) {
 	whole.Tractors = map[uint32]nemesis.Machine{}
 	for number := range uint32(f.plan.Tractors) {
 		t := &tractor{number: number, told: syncx.NewBell(), crewConfig: tractorhost.Config{
-			Plan: f.plan, Record: evidence, Mortal: true, APIs: whole.APIs, OutsideAddress: outsideAddress, Lease: f.day.Lease, Recall: f.recall(),
+			Plan: f.plan, Record: evidence, Mortal: true, APIs: whole.APIs, OutsideAddress: outsideAddress, Lease: f.day.Lease, Recall: f.recall(), Asking: f.asking,
 		}}
 		t.machine = &machine{
 			fleet: f, cfg: node.Config{Name: f.plan.TractorName(number)}, site: f.sites[f.plan.SiteOf(number)], installed: true,

@@ -23,6 +23,8 @@ type call struct {
 	// extra marks a second call for a step.
 	extra    bool
 	giveUpAt time.Time
+	// asked is as in reach.Asking. The wait for a verdict may outlast any period.
+	asked func()
 }
 
 func (t *tractor) send(step *scenario.Step, meant record.Time) {
@@ -33,12 +35,12 @@ func (t *tractor) send(step *scenario.Step, meant record.Time) {
 	}
 	t.crew.counts.Sending(&sent)
 	if step.Repeat > 0 {
-		second := &call{tractor: t, request: request.CloneVT(), step: sent.Step, extra: true}
+		second := &call{tractor: t, request: request.CloneVT(), step: sent.Step, extra: true, asked: t.crew.Asking.Begin(t.crew.callers.Context())}
 		t.crew.counts.Waiting.Add(1)
 		second.after(step.Repeat, second.start)
 	}
 	t.crew.counts.Waiting.Add(1)
-	(&call{tractor: t, request: request, step: sent.Step}).start()
+	(&call{tractor: t, request: request, step: sent.Step, asked: t.crew.Asking.Begin(t.crew.callers.Context())}).start()
 }
 
 func (k *call) start() {
@@ -62,6 +64,7 @@ func (k *call) answered(receipt *tesselv1.Receipt) {
 	switch {
 	case receipt.ProvisionalRun != 0:
 		k.request = nil // A tractor may wait for thousands of verdicts.
+		k.asked()
 	case answer.Status == record.Queued:
 		k.request = client.Again(k.request, receipt)
 		k.crew.callers.Go(k.poll)
@@ -84,6 +87,7 @@ func (k *call) retry(receipt *tesselv1.Receipt) {
 }
 
 func (k *call) end(status record.Status) {
+	k.asked()
 	if status == record.Saved && !k.extra {
 		k.crew.counts.Saved.Add(1)
 	}

@@ -38,8 +38,9 @@ type Config struct {
 	Operator *pki.Keys
 	// Lease is 0 for the product's default.
 	Lease time.Duration
-	// Recall is set if history expires.
+	// These are set if history expires.
 	Recall reach.Recall
+	Asking *reach.Asking
 	Log    *slog.Logger
 }
 

@@ -4,7 +4,6 @@
 package expiry
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,8 +44,8 @@ type Config struct {
 	Shards        int
 	// Period is this server's setting. With 0 it expires nothing, and holds back the whole site.
 	Period time.Duration
-	// IDMemory is the longest that a shard remembers a request id, whose result is in its entry. Only tests set it.
-	IDMemory time.Duration
+	// IDMemory gives the longest that a shard remembers a request id, whose result is in its entry. Only tests set it.
+	IDMemory func() time.Duration
 	Store    *store.Store
 	Replicas *replica.Set
 	Roster   *membership.Roster
@@ -80,7 +79,9 @@ type Keeper struct {
 
 // New returns a keeper that does nothing until it is run.
 func New(cfg Config) *Keeper {
-	cfg.IDMemory = cmp.Or(cfg.IDMemory, limits.LeastHistory)
+	if cfg.IDMemory == nil {
+		cfg.IDMemory = func() time.Duration { return limits.LeastHistory }
+	}
 	return &Keeper{Config: cfg, holds: map[uint32]string{}, archiveHolds: map[uint32]string{}}
 }
 
@@ -193,7 +194,7 @@ func (k *Keeper) period(r *replica.Replica) (time.Duration, error) {
 		}
 		period = max(period, own)
 	}
-	return max(period, k.Period, k.IDMemory), nil
+	return max(period, k.Period, k.IDMemory()), nil
 }
 
 // lengthen has the log follow settings that are all longer than the confirmed period, or all off, so that to shorten them again needs another confirmation.

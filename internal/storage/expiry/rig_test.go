@@ -120,7 +120,7 @@ func newSite(t *testing.T, servers int) *site {
 		if !differs {
 			own = period
 		}
-		cfg.KeepHistory, cfg.IDMemory, cfg.SegmentBytes = own, time.Second, cmp.Or(s.segmentBytes, 4<<10)
+		cfg.KeepHistory, cfg.IDMemory, cfg.SegmentBytes = own, func() time.Duration { return time.Second }, cmp.Or(s.segmentBytes, 4<<10)
 		cfg.Archive, cfg.ContinuousBackup, cfg.LocalHistoryBytes = s.archive, s.continuous, s.localBytes
 		s.clocks[cfg.Name] = fault.NewClock(cfg.Env.Clock)
 		cfg.Env.Clock = s.clocks[cfg.Name]
