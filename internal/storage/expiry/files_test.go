@@ -221,3 +221,25 @@ func TestStatesSurviveExpiryUnderLoadAndFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestALostSegmentHoldsOnlyItsShardUntilACopyIsPutBack(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		s.archive, s.localBytes = fault.NewArchive(1), 1
+		s.found().fill(10)
+		s.await("only the archive has them", func() bool { return len(s.objects()) > 0 && len(s.files()) == 0 })
+		info, _ := segment.ParseName(s.objects()[0])
+		name := fmt.Sprintf("yard/segments/%d/%s", info.Shard, info.Name())
+		data, err := s.archive.Get(t.Context(), name, 0, info.Bytes)
+		require.NoError(t, err)
+		require.NoError(t, s.archive.Delete(t.Context(), name))
+		s.confirm(period)
+		s.awaitHold(info.Name() + " is lost")
+		time.Sleep(period / 4)
+		for subject := range s.want {
+			require.Equal(t, shardOf(subject) == info.Shard, s.head(subject).HistoryBegins == nil, subject)
+		}
+		require.NoError(t, s.archive.Put(t.Context(), name, archive.Bytes(data)))
+		s.awaitExpiry()
+		s.requireStates()
+	})
+}

@@ -51,12 +51,14 @@ func (k *Keeper) expireSpan(ctx context.Context, r *replica.Replica) (bool, erro
 		if info.Through > span.Through {
 			break
 		}
-		file, release, err := k.Store.Hold(ctx, info)
+		file, release, err := k.Store.Hold(segment.TellingLosses(ctx, false), info)
 		defer release()
 		if err == nil {
 			err = all.add(file, func() { k.giveWay(ctx) })
 		}
-		if err != nil {
+		if errors.Is(err, segment.ErrLost) {
+			return false, fmt.Errorf("the segment %s is lost, so its subjects cannot be replayed; put a copy back", info.Name())
+		} else if err != nil {
 			return false, fmt.Errorf("a segment cannot be read, so its subjects are not known: %w", err)
 		}
 	}
