@@ -2,6 +2,7 @@ package seeded
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,7 +119,8 @@ func (m *meddler) checkNoFiles(ctx context.Context, e *ending, standing *tesselv
 		}
 	}
 	for shard := 0; shard < m.day.Shards && !m.day.ContinuousBackup; shard++ {
-		for object := range m.archive.List(ctx, archiver.Segments{Site: e.name}.Folder(uint32(shard))) {
+		for object, unlisted := range m.archive.List(ctx, archiver.Segments{Site: e.name}.Folder(uint32(shard))) {
+			err = cmp.Or(err, unlisted)
 			check("the archive", object.Name)
 		}
 	}
@@ -128,11 +130,12 @@ func (m *meddler) checkNoFiles(ctx context.Context, e *ending, standing *tesselv
 func checkBeginning(ctx context.Context, at *reach.Site, subject *tesselv1.Description) error {
 	request := &tesselv1.ReadJournalRequest{Subject: subject.Subject, FromSnapshot: true}
 	page, err := at.Client.API().ReadJournal(ctx, request)
-	if subject.Position == 0 || subject.Retired && refusal.Is(err, refusal.Expired) {
+	switch {
+	case subject.Position == 0 || subject.Retired && refusal.Is(err, refusal.Expired):
 		return nil
-	} else if err != nil {
+	case err != nil:
 		return err
-	} else if subject.Retired || page.Snapshot == nil {
+	case subject.Retired || page.Snapshot == nil:
 		return fmt.Errorf("it is %v that it has retired, and its state is %v", subject.Retired, page.Snapshot)
 	}
 	var tally record.Tally
