@@ -42,7 +42,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 - [Cold loads](cold-loads.md): reading a subject's tail from the disk.
 - [Snapshots and builds](snapshots-and-builds.md): what a snapshot means once the code has changed.
 - [Exact snapshots](exact-snapshots.md): a state that comes back as it was.
-- [Expiry](expiry.md): how old history gives way to beginnings, and what remains before it can be turned on.
+- [Expiry](expiry.md): how old history gives way to beginnings, where its bytes lingered, and what still holds it back.
 - [The archive](archive.md): moving history to object storage, and checking it there.
 
 ## Placement and failover

@@ -60,6 +60,9 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 		PeerListen: cfg.PeerListen, PeerAdvertise: cfg.PeerAdvertise, APIListen: cfg.APIListen, APIAdvertise: cfg.APIAdvertise, APIHosts: cfg.APIHosts,
 		FoundsOnWord: true, BackupUndecided: cfg.Archive == "",
 	}
+	if own.KeepHistory, err = cfg.HistoryPeriod(); err != nil {
+		return err
+	}
 	if cfg.HasArchive() {
 		if own.Archive, err = s3.Open(ctx, cfg.Archive); err != nil {
 			return err

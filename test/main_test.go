@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cli"
 	"github.com/tessel-freight/tessel/internal/cli/crane"
 	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
@@ -25,6 +26,9 @@ import (
 const patience = time.Minute
 
 var withTLS = flag.Bool("tls", false, "start sites with mutual TLS, for the benchmarks")
+
+// shortHistory names a variable that lets servers keep their history for seconds.
+const shortHistory = "TEST_SHORT_HISTORY"
 
 // TestMain lets the test binary play the tessel command, and a worker.
 func TestMain(m *testing.M) {
@@ -39,6 +43,9 @@ func TestMain(m *testing.M) {
 		servePads(os.Args[2:])
 	default:
 		lowerFileLimit()
+		if os.Getenv(shortHistory) != "" {
+			limits.LeastHistory = time.Second
+		}
 		os.Exit(cli.Main(os.Args[1:]))
 	}
 }

@@ -51,7 +51,7 @@ func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer
 	root := group("tessel", "Run subjects that keep their journals and commitments through any crash",
 		demoCommand(), devCommand(), serveCommand(), workCommand(), edgeCommand(), configCommand(), clusterCommand(), credentialCommand(),
 		subjectCommand(), commitmentCommand(), parkedCommand(), messageCommand(), journalGroup(), feedCommand(),
-		statusCommand(), probeCommand(), hostCommand(), serverCommand(), roomsCommand(), upgradeCommand(), backupCommand(), lossCommand(), keysCommand(), benchCommand())
+		statusCommand(), probeCommand(), hostCommand(), serverCommand(), roomsCommand(), upgradeCommand(), backupCommand(), historyCommand(), lossCommand(), keysCommand(), benchCommand())
 	root.PersistentPreRunE = refuseEmptyFlags
 	root.Version = versionLine()
 	root.SilenceErrors, root.SilenceUsage = true, true

@@ -75,7 +75,7 @@ type Config struct {
 	LocalHistoryBytes int64
 	ContinuousBackup  bool
 	// KeepHistory is the period after which history expires, once that is confirmed. IDMemory is as in expiry.Config.
-	// No setting leads here until the feature is whole; journal/expiry.md has what it gains and what remains.
+	// It keeps the disks and the archive from growing. It is off by default since it destroys data; see journal/expiry.md.
 	KeepHistory time.Duration
 	IDMemory    func() time.Duration
 	// DataDir is empty on a worker, which stores nothing and takes no calls.

@@ -28,6 +28,7 @@ import (
 	"github.com/tessel-freight/tessel/edge"
 	"github.com/tessel-freight/tessel/internal/cli"
 	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/server"
 	"github.com/tessel-freight/tessel/worker"
@@ -43,6 +44,7 @@ const (
 
 // TestMain lets the test binary play the tessel command, with Go's probe or without.
 func TestMain(m *testing.M) {
+	limits.LeastHistory = time.Second
 	switch {
 	case len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-"):
 		undo := trustTargets()
@@ -84,9 +86,11 @@ type rig struct {
 }
 
 // startRig has the subject run by a process of that command.
-func startRig(t *testing.T, command string) rig {
+func startRig(t *testing.T, command string) rig { return startRigWith(t, command, nil) }
+
+func startRigWith(t *testing.T, command string, adjust func(*config.Server)) rig {
 	hosts := map[string]string{"serve": "serve", "work": "work", "edge": "serve edge"}[command]
-	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Prepare: func(cmd *exec.Cmd) {
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Adjust: adjust, Prepare: func(cmd *exec.Cmd) {
 		if *app == "" {
 			cmd.Env = append(cmd.Env, goHosts+"="+hosts)
 		} else if strings.Contains(hosts, cmd.Args[1]) {

@@ -82,6 +82,8 @@ type Server struct {
 	FarRoom bool `yaml:"far_room,omitempty"`
 	// HistoryWait is how long a server may be silent before its history is rebuilt elsewhere. 0 means 15 minutes.
 	HistoryWait time.Duration `yaml:"history_wait,omitempty"`
+	// KeepHistory is how long entries are kept, such as "30d", once an operator has confirmed it. "" keeps them for good.
+	KeepHistory string `yaml:"keep_history,omitempty"`
 	// SegmentKiB is how much of a shard's entries is sealed at a time. 0 means 8 to 32 MiB.
 	SegmentKiB int `yaml:"segment_kib,omitempty"`
 	// Archive is where sealed history and backups go: file:///FOLDER or s3://BUCKET/PREFIX. "none" says that the site is meant to have no backup.
