@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -99,12 +100,7 @@ func (f *fleet) catalog(s *site) backup.Catalog {
 }
 
 func (m *meddler) checkBackup(ctx context.Context, e *ending, describedAt time.Time) error {
-	from, err := m.catalog(e.site).Open(ctx, "")
-	if err != nil {
-		return err
-	}
-	defer from.Close()
-	scratch, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: storeDir, Site: e.name})
+	found, err := verifyBackup(ctx, m.catalog(e.site), "")
 	if err != nil {
 		return err
 	}
@@ -112,12 +108,25 @@ func (m *meddler) checkBackup(ctx context.Context, e *ending, describedAt time.T
 	for _, subject := range e.subjects {
 		described += subject.Position
 	}
+	if lacksOnlyExpired := m.day.has(Expiry) && found.Taken.AsTime().After(describedAt); found.Entries < described && !lacksOnlyExpired {
+		return fmt.Errorf("it has %d of %d entries", found.Entries, described)
+	}
+	return nil
+}
+
+// verifyBackup fails unless it is whole. No name means the newest.
+func verifyBackup(ctx context.Context, catalog backup.Catalog, name string) (*pb.BackupSummary, error) {
+	from, err := catalog.Open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer from.Close()
+	scratch, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: storeDir, Site: catalog.Site})
+	if err != nil {
+		return nil, err
+	}
 	if err = errors.Join(from.Verify(ctx, scratch), scratch.Close()); err == nil && from.Summary.MissingSegments > 0 {
-		return fmt.Errorf("the backup lacks %v", from.Summary.MissingObjects)
+		err = fmt.Errorf("the backup lacks %v", from.Summary.MissingObjects)
 	}
-	lacksOnlyExpired := m.day.has(Expiry) && from.Summary.Taken.AsTime().After(describedAt)
-	if err == nil && from.Summary.Entries < described && !lacksOnlyExpired {
-		return fmt.Errorf("it has %d of %d entries", from.Summary.Entries, described)
-	}
-	return err
+	return from.Summary, err
 }

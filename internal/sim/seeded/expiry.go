@@ -78,6 +78,9 @@ func (m *meddler) demandAllExpired(ctx context.Context, endings []*ending) error
 		if err != nil {
 			return fmt.Errorf("the history of %s has not expired: %w; %v", e.name, err, standing)
 		}
+		if err := m.checkOldestBackup(ctx, e); err != nil {
+			return fmt.Errorf("the oldest backup of %s: %w", e.name, err)
+		}
 		for _, subject := range e.subjects {
 			if err := checkBeginning(ctx, at, subject); err != nil {
 				return fmt.Errorf("once the entries of %s have expired: %w", subject.Subject, err)
@@ -123,6 +126,26 @@ func (m *meddler) checkNoFiles(ctx context.Context, e *ending, standing *tesselv
 			err = cmp.Or(err, unlisted)
 			check("the archive", object.Name)
 		}
+	}
+	return err
+}
+
+// checkOldestBackup waits for a sweep of the archive, which must leave that whole for as long as it is listed.
+func (m *meddler) checkOldestBackup(ctx context.Context, e *ending) error {
+	if !m.day.ContinuousBackup || m.objectLost.Load() {
+		return nil
+	}
+	syncx.Sleep(ctx, 2*time.Second)
+	catalog := m.catalog(e.site)
+	before, err := catalog.List(ctx)
+	if err != nil {
+		return err
+	}
+	oldest := before.Backups[0].Name
+	_, unsound := verifyBackup(ctx, catalog, oldest)
+	after, err := catalog.List(ctx)
+	if err == nil && after.Backups[0].Name == oldest {
+		return unsound
 	}
 	return err
 }
