@@ -108,3 +108,15 @@ func TestAnOldSpoolIsToldWhichOfItsExpiredStepsWereSaved(t *testing.T) {
 		require.Equal(t, []string{"never", "second"}, jobs)
 	})
 }
+
+func TestAReceiptWhoseEntryHasExpiredIsNotCalledUnrun(t *testing.T) {
+	inExpiringYard(t, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		receipt := tr.record(tesselv1.Status_PROVISIONAL, "saved")
+		tr.syncBacklog()
+		tr.awaitExpiry()
+		_, err := tr.Await(y.ctx, receipt)
+		require.True(t, refusal.Is(err, refusal.Unknown), "%v", err)
+	})
+}

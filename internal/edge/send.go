@@ -111,7 +111,9 @@ func (t *Tractor) awaitVerdict(ctx context.Context, receipt *tesselv1.Receipt) (
 	}
 	ask := &tesselv1.ReadJournalRequest{Subject: t.cfg.Subject, After: receipt.Position - 1, Limit: 1}
 	answer, err := localShard{l, t.uplink}.askSite(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}})
-	if err != nil && !refusal.Is(err, refusal.WrongCursor) {
+	if refusal.Is(err, refusal.Expired) { // Of a request, that code would say that it never ran.
+		return nil, refusal.New(refusal.Unknown, "entry %d is no longer kept, so only the list of rejected steps can say whether this one was saved", receipt.Position)
+	} else if err != nil && !refusal.Is(err, refusal.WrongCursor) {
 		return nil, err
 	}
 	entries := answer.GetJournal().GetEntries()
