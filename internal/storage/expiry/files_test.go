@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
@@ -169,11 +168,9 @@ func TestTheArchiveKeepsWhatAnAbsentServerWouldNeedAsTheOnlySurvivor(t *testing.
 }
 
 func TestStatesSurviveExpiryUnderLoadAndFaults(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if t.Parallel(); seed > 1 {
-				longtest.Only(t)
-			}
+			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				random, s := rand.New(rand.NewPCG(seed, 1)), newSite(t, 3+int(seed%3))
 				objects := fault.NewArchive(seed)

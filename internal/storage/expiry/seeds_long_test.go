@@ -1,0 +1,5 @@
+//go:build long
+
+package expiry_test
+
+const seeds = 8
