@@ -52,6 +52,7 @@ func (m *meddler) mendMishaps(day context.Context) error {
 		request, _ := m.mishaps.do.Request(from.id, chores[i])
 		callers.Go(func() {
 			time.Sleep(delay)
+			defer from.at.Asking.Begin(ctx)()
 			request.RequestId, request.FirstSentUnixMs = chores[i].Name, time.Now().UnixMilli()
 			unsent[i] = syncx.Insist(ctx, lookEvery, func() error { _, err := from.at.Client.Send(ctx, request); return err })
 		})
@@ -144,7 +145,7 @@ func (m *mishaps) demandMended(ctx context.Context, all []mender, chores []chore
 }
 
 func (j *mendersJournals) read(ctx context.Context, one mender) error {
-	api := one.at.Client.API()
+	api := one.at.API()
 	found, err := api.Describe(ctx, &tesselv1.DescribeRequest{Subject: one.id})
 	switch {
 	case refusal.Is(err, refusal.NotFound):
