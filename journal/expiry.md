@@ -1,7 +1,7 @@
 # Expiry
 
 Nothing was ever deleted, and at its peak a terminal writes 780 GB a day. This is the first feature that destroys data on purpose, so `spec/expiry.pml` came before the code.
-The inner parts are built and tested, but **no setting reaches them yet**: only `node.Config.KeepHistory` does. [What remains](#what-remains) is at the end.
+`keep_history` is off by default for that reason. [What remains](#what-remains) is at the end.
 
 ## The design
 
@@ -25,7 +25,7 @@ Each step can be cut short and repeated by any leader. No segment is rewritten, 
 | What the replay reads, if the span is only in the archive | The leader fetches each file once, and holds it in memory | A read for each subject and segment is about 5,000 calls a second at a terminal's peak, by estimate. |
 | Whose period counts | The longest of each heard server's setting and one that an operator has confirmed in each shard's log | The leader's setting alone: one typing error deletes a shard's history. |
 | What stops a drill or a restored site | The confirmation names its era | The site's id is not in a shard. |
-| A segment from before format 7, or dated by a clock that was ahead | Any later seal dates it | Its entries' own times, which no monotonic clock vouches for. So an old site's history begins to go a period after its upgrade. |
+| A segment from before format 7, or dated by a clock that was ahead | Any later seal dates it, and on a quiet shard a command does | Its entries' own times, which no monotonic clock vouches for. So an old site's history begins to go a period after its upgrade. |
 | A tractor that uploads expired steps again | The beginning keeps the last position and hash of each tractor's epoch, so the verdict is exact | Holding expiry for the tractor lets a destroyed one stop its shard for good. "Too old to compare" leaves the question open for 50 bytes an epoch. |
 | A commitment whose opening expires while it is open | It keeps its row after its settlement, as does any that took over half a period | Folding it would tell the caller who awaits it that it has expired. |
 | Where a listing goes on | The beginning has the last ordinal that its entries open | Skipping to the next signpost loses up to 256 entries' commitments. |
@@ -54,37 +54,89 @@ Its two parts have 345,000 and 2.2 million states, and 14 planted bugs. Three ru
   Its row in the index of keys never expires, so a lookup for that purpose takes it to be used, and the shard goes on vetting each claim.
 - **A feed's cursor is checked by reading its entry.** On a quiet shard every cursor stands on the floor, so the shard keeps that entry's hash.
 
+## Where the bytes lingered
+
+The first run on real processes left no segment, but its marker was still in each server's first log file. Whatever is reused or merged lazily keeps old bytes, on a quiet site for ever.
+
+| File | Why | Chosen | Not taken |
+| --- | --- | --- | --- |
+| The Raft log | It is trimmed by size, and its files are used again | Generations: each purge begins new files, and the next trims up to there | No reuse at all doubles the log's writes. Trimming at once makes a server that was away for a moment take a copy. |
+| Its two slots | A small batch leaves the end of a larger one | The first two batches of a generation blank the rest | |
+| An entry log | Its front is freed a file at a time, and spares are written over | Zeros before the start and after the end, once no reader has the old start | A new file would change how offsets find files. |
+| Pebble's tables | Deleted tails, snapshots and commitments wait for a merge | A manual merge of those two areas of each shard | Heads and sorted runs are most of the bytes, and have no event. |
+| Standbys | A file is rewritten once it has tripled | Drop the records from before the last purge | Deleting the file slows the next restart. |
+| A backup's parts | They hold the log | Nothing: they go in a day. For tests, that day shrinks with the period. | |
+
+A quiet log has to be nudged: files change, and trims take effect, only with a flush. So it writes empty batches until it has none of an old generation.
+
+## The seeded days
+
+A reader that exports as it goes falls behind under faults. But only segments expire, so a *scribe* copies each as it reaches a simulated disk. A read that is refused as expired is answered from there,
+by following the chain back from the hash that the site gave, and the checker needs only to excuse settled commitments. What the first days found:
+
+- **A quiet shard never expired** what it had sealed before its upgrade, and said nothing (seed 49). The same went for a last seal by a clock that was ahead, and an open span that such a seal had dated.
+- **A tractor ran a request twice** (seed 369), 15 s after the first, with a period of 4 s. It learns old ids from entries, so the least period of two days is needed, and is not mere caution. The days now hold expiry for the oldest request that a caller still repeats.
+- **An entry went 88 ms early** by the true time (seed 298). Its leader had been frozen for 96 ms with both its clocks, so it dated the seal early. No rule can see that, and the days allow for the freezes.
+
+| Planted by hand | Caught by |
+| --- | --- |
+| A cut past a subject that has no beginning | Seed 49: its journal cannot be read |
+| The leader skips a subject, and the shard is sound | The shard refuses the floor, and says why |
+| A beginning has the state of the one before | Seed 40: it differs from a replay |
+| Replicas keep their files | Seed 49 |
+| Servers get half the period | `TestADayNoticesHistoryThatExpiresEarly`, for good |
+
+## Bugs beside it
+
+- **A new site with an archive saved nothing for 20 s.** Its leaders waited to read the last cut, which needs the archive's mark, which the first of them makes. It showed in the log of a failed test.
+- **A backup lost its race with a cut**, and was refused. Leaders hear of one up to half a second late, so it now waits 2 s before it begins.
+- **A site with only backups by hand was taken to be gone.** A restored copy could then have deleted its later segments. Now only a continuous backup speaks for another site's mark.
+- **`Kind.Load` trusted another build's snapshot** once the first entry had expired, and failed if it could not read it. It now replays from the beginning.
+- **`Await` on a tractor said `expired`** of a saved step, which of a request means that it never ran.
+
+## The seed that seemed to hang
+
+`TestStatesSurviveExpiryUnderLoadAndFaults/2` once had not ended after 5 minutes under the race detector. Repeated at that commit under schedule 1, on a busy machine, it passed after 493 s and 4.1 million switches,
+and its fake time rose throughout. It has five servers, an archive and a continuous backup, and sat through those 20 s. That does not rule out a livelock under another schedule, but none was seen.
+All the seeds are costly for one reason: 100 s of a whole site with segments of 4 KiB. No part stands out in the 20 s of seed 1: sealing and checkpoints take 17%, Raft's loop 8%, copying for the flushes of a disk in memory 7%, and applying 7%.
+The race detector multiplies that by ten, so it now gets two seeds of the eight.
+
+## Figures
+
+`BenchmarkExpiry` times it, and `TestHistoryExpiresOnDisksAndInAnObjectStoreUnderLoadAndFaults` is the long run.
+
 ## Every pair
 
 | Beside | Test, or why none |
 | --- | --- |
-| A failover, an old or empty disk | `expiry.TestStatesSurviveExpiryUnderLoadAndFaults`, `expiry.TestNoOldOrEmptyDiskBringsExpiredEntriesBack` |
-| A tractor, a dock, a takeover | `edge.TestATractorComesBackAfterItsEntriesHaveExpired`, `edge.TestAnOldSpoolIsToldWhichOfItsExpiredStepsWereSaved` |
-| A restore, a drill | `expiry.TestTheArchiveLosesWhatHasExpiredThoughItComesBack`, `expiry.TestABackupByHandKeepsWhatItNeeds`, `expiry.TestADrillDeletesNothingOfTheLiveSites` |
-| An abandonment | `expiry/losses_test.go`, `expiry.TestTheArchiveKeepsWhatAnAbsentServerWouldNeedAsTheOnlySurvivor` |
-| Retiring | `expiry.TestARetiredSubjectsStateGoesWithItsLastEntry` |
-| A new build | `expiry.TestABuildThatCannotReadABeginningNeverStartsItsSubjectEmpty`, `expiry.TestInADeployOnlyTheBuildsThatCanReadABeginningAreGivenItsSubject` |
-| An unfinished upgrade | Nothing is dated or reported before format 7. `shard.TestASegmentOfVersionSixIsDatedByALaterSeal` |
-| A move or drain, a parked or hung handler, a full inbox, another site, a real TypeScript child | Not yet tried |
+| A failover, an old or empty disk | The seeded days, `expiry.TestStatesSurviveExpiryUnderLoadAndFaults`, `expiry.TestNoOldOrEmptyDiskBringsExpiredEntriesBack` |
+| A move or drain | The seeded days, `expiry.TestASubjectMovesAndItsServerDrainsWithOnlyABeginning` |
+| A tractor, a dock, a takeover | The seeded days, `edge/expiry_test.go`, and a real one in the long run |
+| A restore, a drill | `expiry.TestTheArchiveLosesWhatHasExpiredThoughItComesBack`, `expiry.TestABackupByHandKeepsWhatItNeeds`, `expiry.TestADrillDeletesNothingOfTheLiveSites`, and the long run. The days restore what has expired, with expiry stopped. |
+| An abandonment | `expiry/losses_test.go`, `expiry.TestTheArchiveKeepsWhatAnAbsentServerWouldNeedAsTheOnlySurvivor`, and the days likewise |
+| Retiring | The seeded days, `expiry.TestARetiredSubjectsStateGoesWithItsLastEntry` |
+| A parked or hung handler, a full inbox | `expiry.TestParkedAndWaitingMessagesOutlastTheirEntries`, `expiry.TestAHungHandlerHoldsNothingBack` |
+| Another site | The seeded days that have two. The search for messages from before format 4 passes over an expired journal, and no test has that. |
+| An unfinished upgrade | The seeded days, `shard.TestASegmentOfVersionSixIsDatedByALaterSeal` |
+| Sealed and archived history | All of it, and `expiry.TestALostSegmentHoldsOnlyItsShardUntilACopyIsPutBack` |
+| TypeScript | `conformance.TestAStateOutlastsItsEntries`, with a real child |
+| A new build | `expiry.TestABuildThatCannotReadABeginningNeverStartsItsSubjectEmpty`, `expiry.TestInADeployOnlyTheBuildsThatCanReadABeginningAreGivenItsSubject`, `expiry.TestALoadPassesOverASnapshotForTheBeginning` |
+| Questions, stops, labels, mending | The seeded days |
+| The console | `test.TestConsoleSaysWhereAJournalBegins`, in a browser |
 
 ## What remains
 
-The commit "Add the setting that turns expiry on" has `keep_history`, `tessel history show`, `expire` and `keep`, the status's warnings, `docs/expiry.md` and a test on real processes.
-"Hold back the setting that turns expiry on" reverts it. Begin by reverting that, and publish it only after these:
+**A segment that is lost for good holds its shard for good**, and the status says so. Every way past it breaks a rule. Its subjects cannot be replayed, so no beginning can be compared with a replay.
+Nor can one stand at the segment's end, since an entry has only its own hash. The soundest design found needs an operator's word and a new format:
 
-1. The seeded days with expiry on. Their checker reads whole journals, so it must keep what it has read before that goes.
-2. The pairs above that are not yet tried, and the console's journal in a browser.
-3. An hour of the test on real processes (`-tags long -expiry-run 1h`). It has passed once, for 45 s with a period of 10 s, five kills and SeaweedFS, and ended with no segment on any disk or in the archive.
-   The three disks grew to 248 MiB for 43 MiB of events meanwhile, probably as logs. Nobody has seen that level off.
-4. Figures: what expiry does to the other subjects' p99, and whether it keeps up with a terminal's peak. With it off, no budget in `test/cost` had to be raised.
-5. A line in the changelog, and tests of the setting's refusals and of `history keep`.
+1. Save an *anchor* for every subject of the shard: its position, hash, last ordinal and state, from an ordinary load.
+2. A period later, take one span from the floor to the first segment past the last anchor. Read only the segments since the word, and replay from the anchors.
+3. The shard's count then holds as it does now. What a tractor's older epochs saved in the lost segment stays unknown.
 
-These are known to be wrong or wanting:
+Model that first. The lesser things:
 
-- An expired value stays in a log's file until that is dropped or written over: the test on real processes found it in each server's first. It may also linger in Pebble's tables, a standby, or a backup's parts.
-- The last point before an abandonment, and the backups of a site that a restore replaced, hold their segments until someone deletes them. Nothing deletes the objects of a lost history that no backup names.
-- A segment that is lost for good holds its shard for good.
-- If a subject's newest snapshot is unusable, `Kind.Load` cannot fetch its beginning instead, and fails as `expired`.
-- The search for keys in journals from before format 4 (`replica/search.go`) stalls at an expired entry. A tractor that awaits a verdict or a witness's word at an expired position is untried.
-- An expired segment keeps its row in the shard's list.
-- Taking the setting off every server leaves the confirmation, so putting it back needs no new one.
+- Cards, and the rows of commitments that never fold, keep their payloads for good. So do rejected steps. `docs/personal-data.md` lists what stays.
+- The backups of a site that a restore replaced hold their segments until someone deletes them, since that site may still run.
+- An expired segment keeps its row in the shard's list: about 3 MB a day on disk at a terminal's peak, and three times that in memory.
+- A purge's merge has been timed only on a small live state.
+- No metric or alert says that expiry is held back. Only the status does.
