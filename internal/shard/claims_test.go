@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/schema"
@@ -110,4 +111,26 @@ func TestATractorOfVersionSixIsNotGivenAReleaseThatAwaitsItsKey(t *testing.T) {
 
 	r.ok(r.grant("c"))
 	require.Empty(t, newer(6))
+}
+
+func TestARestoredShardKnowsTheFirstGrantsOfLaterClaims(t *testing.T) {
+	const era = 1000
+	r := newRig(t)
+	rule := func(ruling *pb.LossRuling) {
+		ruling.UnixMs, ruling.By, ruling.Reason = era, "ops", "I asked"
+		r.ok(&pb.Command{Command: &pb.Command_LossRuling{LossRuling: ruling}})
+	}
+	proves := func(key string, claimsEra uint64) bool {
+		front := (&shard.LoneClaim{From: job, Key: key, Commitment: key, Position: 1}).Front()
+		front.OutboxItems[0].Era = claimsEra
+		return r.ok(st.Deliver(front)).Delivered.Verdicts[0].Unstarted
+	}
+	r.restore(era, 100)
+	require.False(t, proves("while the loss is open", era))
+	rule(&pb.LossRuling{Ruling: &pb.LossRuling_Close{Close: true}})
+	require.True(t, proves("new", era))
+	require.True(t, r.ok(st.Claims(shard.LoneClaim{From: job, Key: "batched", Commitment: "c"})).FirstGrants)
+	require.False(t, proves("from the backup", 0), "lost steps may have granted it")
+	rule(&pb.LossRuling{Ruling: &pb.LossRuling_WriteOff{WriteOff: &pb.WriteOff{Lost: []*tesselv1.LostFiles{{What: &tesselv1.LostFiles_KeysFile{KeysFile: "a file"}}}}}})
+	require.False(t, proves("after a write-off", era))
 }

@@ -228,7 +228,7 @@ const (
 	unprovenStepsFreeNoKeys rule = 6
 	// A restore or an abandonment leaves a record, which an operator closes. For a day after the second, a request needs a date.
 	lossesAreRecorded rule = version.RecordsLosses
-	// A key's shard says which grant is its claim's first, unless it has had a loss. A batch gives no other.
+	// A key's shard says which grant is its claim's first, unless a loss may have hidden an earlier one. A batch gives no other.
 	firstGrantsAreKnown rule = 7
 	// A cancel in an unproven step is withdrawn, if the lost steps may have made it untrue.
 	unprovenCancelsAreWithdrawn rule = 7

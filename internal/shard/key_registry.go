@@ -48,7 +48,7 @@ func (k *keyRegistry) decideClaims(q queue, front *pb.OutboxItems) (verdicts []*
 			k.unclaim(q.to, q.from, outboxItem.GetUnclaim())
 			continue
 		}
-		verdict, unasked := k.claim(q.to, q.from, strings.Clone(outboxItem.GetClaim()), holder)
+		verdict, unasked := k.claim(q.to, q.from, strings.Clone(outboxItem.GetClaim()), outboxItem.Era, holder)
 		if unasked != nil {
 			return verdicts, i, unasked
 		}
@@ -87,12 +87,18 @@ func (k *keyRegistry) grantFree(c *pb.Claims) *pb.Result {
 		denied, rival, first := k.take(key, c.Subjects[i], c.Commitments[i])
 		granted[i] = first || denied == nil && rival == nil && !k.follows(firstGrantsAreKnown)
 	}
-	return &pb.Result{Granted: granted, FirstGrants: k.knowsAllGrants()}
+	return &pb.Result{Granted: granted, FirstGrants: k.knowsAllGrants(k.view.restoration().GetEpochFloor())} // A batch has only claims whose steps were just saved.
 }
 
-// knowsAllGrants reports whether the rows prove that a claim has had no grant before.
-func (k *keyRegistry) knowsAllGrants() bool {
-	return k.follows(firstGrantsAreKnown) && k.view.loss() == nil
+// knowsAllGrants reports whether the rows prove that a claim which was made in an era has had no grant before.
+// A restore lost no grant of a later claim. But no claim says whether it came after an abandonment, or after files of keys were written off.
+func (k *keyRegistry) knowsAllGrants(era uint64) bool {
+	loss := k.view.loss()
+	if !k.follows(firstGrantsAreKnown) || loss == nil {
+		return k.follows(firstGrantsAreKnown)
+	}
+	lostKeys := slices.ContainsFunc(loss.WrittenOff, func(lost *tesselv1.LostFiles) bool { return lost.GetKeysFile() != "" })
+	return era != 0 && era == k.view.restoration().GetEpochFloor() && !loss.Open && !lostKeys && k.forcings == 0 && k.view.abandonment() == nil
 }
 
 // finding returns that of the command which is being applied, unless a seal has made it void.
@@ -177,20 +183,20 @@ func (k *keyRegistry) take(key, subject, id string) (denied, rival *tesselv1.Key
 }
 
 // claim gives a verdict, or names the holder if that is not the one that was asked.
-func (k *keyRegistry) claim(key, subject, id string, asked *pb.KeyHolder) (*tesselv1.KeyVerdict, *pb.KeyHolder) {
+func (k *keyRegistry) claim(key, subject, id string, era uint64, asked *pb.KeyHolder) (*tesselv1.KeyVerdict, *pb.KeyHolder) {
 	switch denied, rival, first := k.take(key, subject, id); {
 	case denied != nil:
 		// A row with no holder is that of an unclaim or an import, which may have followed a grant.
-		denied.Unstarted = denied.HolderSubject != "" && k.knowsAllGrants()
+		denied.Unstarted = denied.HolderSubject != "" && k.knowsAllGrants(era)
 		return denied, nil
 	case rival == nil:
-		return &tesselv1.KeyVerdict{Commitment: id, Granted: true, Unstarted: first && k.knowsAllGrants()}, nil
+		return &tesselv1.KeyVerdict{Commitment: id, Granted: true, Unstarted: first && k.knowsAllGrants(era)}, nil
 	case k.follows(denialsAskTheHolder) && (rival.HolderSubject != asked.GetSubject() || rival.HolderCommitment != asked.GetCommitment()):
 		return nil, &pb.KeyHolder{Key: strings.Clone(key), Subject: rival.HolderSubject, Commitment: rival.HolderCommitment, Own: rival.HolderSubject == subject}
 	default:
 		rival.Commitment = id
 		k.write(keyRoom().denied(key, subject, id), rival)
-		rival.Unstarted = k.knowsAllGrants()
+		rival.Unstarted = k.knowsAllGrants(era)
 		return rival, nil
 	}
 }

@@ -80,7 +80,7 @@ func (rc *recovery) ruleOnLoss(ruling *pb.LossRuling) *tesselv1.Refusal {
 	if refused := cmp.Or(checkID("who rules", ruling.By), checkReason(ruling.Reason), CheckLoss(row, ruling)); refused != nil {
 		return refused
 	}
-	ruling = ruling.CloneVT() // It points into its batch.
+	ruling = decode[pb.LossRuling](pb.Encode(ruling)) // Its texts point into its batch, and a clone's would too.
 	switch r := ruling.Ruling.(type) {
 	case *pb.LossRuling_Close:
 		if row.Open {
