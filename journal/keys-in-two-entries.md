@@ -25,7 +25,7 @@ A denial by a rival's holding is proof too. A denial after an import is not, sin
   If two are in doubt under one key, either may get it, and the operator's list of used keys is what stops a repeat.
 
 **When it is used.** An early release holds a slot while it waits. So a host makes one only once first grants have come to it, for the subject's shard and from the key's. A worker never does. A release that has waited a second is handed back, and stops further ones until that shard grants again.
-A shard that has ever had a loss calls no grant the first, so its keys take three entries for good. After the sweep its rows are whole again but for lost history; trusting them then was not tried.
+A shard that has ever had a loss calls no grant the first, so its keys take three entries for good. After the sweep its rows are whole again but for lost history; trusting them then was not tried. [Later](what-a-key-costs.md#a-shard-that-has-had-a-loss), restored shards got two back.
 
 ## What went wrong
 

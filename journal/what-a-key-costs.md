@@ -51,9 +51,18 @@ The first read nearly always found nothing, so the sender now waits for the poll
 
 The proof of delivery could be skipped for a request that fits one segment. That rests on the path's segment size, and on no target answering unasked, so it stays. Fewer calls into the kernel would take several calls in one request.
 
+## Waiting for a settlement elsewhere
+
+`watchSettlements` had taken 18% of one slow run, after a change of leader. It takes 13% of every run whose subjects are on workers, since the caller's server then never hosts them.
+The leader looks at each commitment twice. The first look wrote back a record that would never have had rows, and the second folded the journal.
+Both now come from the machine's memory, which keeps the last few thousand settlements while anyone looks. With keys on two workers that gave 397 and 415 µs, from 490 and 469; without keys 189 and 218, from 246 and 244.
+
+Its test found that the record of a loss kept texts that pointed into their batch, since a generated clone shares strings. Nothing reused that memory yet.
+
 ## A shard that has had a loss
 
-Its keys still take three entries for good. Two ways out were weighed, and neither was built.
+Its keys took three entries for good. After a restore they now take two again, once the loss is closed: a claim bears its era, and the restore can have lost no grant of a later one.
+No claim says whether it came after an abandonment or a write-off of keys, so those shards still take three. Two ways out were weighed, and neither was built.
 
 - Trust its rows again once the loss is closed and swept. `spec/early.pml` has that as a planted bug: two commitments are in doubt under one key, the sweep gives it to one, and the other's denial passes for proof that its call never started.
 - Let its first grants start calls, but give no proof. That is safe, but each later crash would leave about twice the doubts, which an operator may have to rule on.

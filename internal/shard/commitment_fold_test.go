@@ -306,3 +306,25 @@ func TestAFoldedCommitmentWhoseOpeningChangedIsNotCalledUnknown(t *testing.T) {
 	_, err := shard.Query(r.tables, askCommitment(job, id))
 	require.ErrorIs(t, err, shard.ErrBrokenChain)
 }
+
+func TestAWatchedCommitmentIsReadWithoutItsRowsOrJournal(t *testing.T) {
+	r, d := newRig(t), newDeferrer(t, 1<<20)
+	atHand := func(subject, id string) *tesselv1.Commitment {
+		if d.applied < len(r.log) {
+			d.follow(r)
+		}
+		return d.machine.CommitmentAtHand(&tesselv1.GetCommitmentRequest{Subject: subject, Id: id}).GetCommitment()
+	}
+	r.ok(r.begin(job, runA))
+	unwatched := r.start()
+	r.ok(r.change(job, fulfil(unwatched)))
+	require.Nil(t, atHand(job, unwatched), "nobody had looked, so nothing was kept")
+
+	id, doubted := r.start(), r.start()
+	require.True(t, same(r.commitment(id), atHand(job, id)))
+	r.ok(r.change(job, fulfil(id), st.Doubt(doubted)))
+	require.Nil(t, atHand(other, id))
+	require.True(t, same(r.commitment(id).Settlement, atHand(job, id).GetSettlement()))
+	r.ok(r.change(job, fulfil(doubted)))
+	require.Nil(t, atHand(job, doubted), "one that has rows may yet change")
+}

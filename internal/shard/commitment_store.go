@@ -27,6 +27,7 @@ type commitmentStore struct {
 	shedding   shedding
 	// falseOrigins says that falseOriginsKey has a row.
 	falseOrigins bool
+	settled      recentSettlements
 	// writing is for the record that is being written back.
 	writing flat.Parts
 }
@@ -124,6 +125,7 @@ func (s *commitmentStore) store(h *head, name opentable.Name, before, after *com
 	}
 	if !isUnsettled(after) {
 		s.applied.Settled = append(s.applied.Settled, id)
+		s.settled.note(name, after)
 		if !isTransient(after) {
 			s.shedLater(after)
 		}

@@ -89,9 +89,13 @@ func (r *Replica) look(ctx context.Context, t *tenure, wanted []*tesselv1.GetCom
 	}
 	defer func() { <-turns }()
 	page, bytes := &pb.Settlements{Term: t.term}, 0
-	for _, one := range wanted {
-		// One that is in the archive must not hold up the rest.
-		answer := r.query(store.Near, &pb.Query{Query: &pb.Query_Commitment{Commitment: one}, Relaxed: true})
+	for i, answer := range r.state.CommitmentsAtHand(wanted) {
+		one := wanted[i]
+		if q := (&pb.Query{Query: &pb.Query_Commitment{Commitment: one}, Relaxed: true}); answer == nil {
+			answer = r.query(store.Near, q) // One that is in the archive must not hold up the rest.
+		} else {
+			answer = r.asLeader(ctx, t, q, answer)
+		}
 		found := cmp.Or(answer.GetCommitment(), new(tesselv1.Commitment))
 		switch {
 		case isUnavailable(answer) && commitment.OriginOf(one.Id).IsIn(one.Subject):
