@@ -47,9 +47,9 @@ type crowd struct {
 	waiting, alone atomic.Int64
 	// size is how many requests make a crowd. tooMany is 0 unless the cores were full for the last one.
 	size, tooMany atomic.Int64
-	// glanceAfter is measured from began.
-	glanceAfter atomic.Int64
-	began       time.Time
+	// glanceAfter and inheritsUntil are measured from began.
+	glanceAfter, inheritsUntil atomic.Int64
+	began                      time.Time
 	// The size after a calm lies between these.
 	first, firstMost int64
 	// These may be nil.
@@ -232,10 +232,42 @@ func (c *crowd) look(answered int64, crowded bool) {
 		size *= 2
 		c.tooMany.Store(0)
 	}
+	if c.inheriting() {
+		size = max(size, c.inherited())
+	}
 	size = min(size, crowdRequests)
 	if crowded && allAlong && since < 2*stuckTime && lately < size/stuckShare {
 		c.counted.Store(new(tally))
 	}
 	c.size.Store(size)
 	c.lookedAt, c.answered, c.before, c.full = now, answered, achieved, 0
+}
+
+// inherit makes room for the requests that a shard's callers are about to send again. What the server has finished
+// lately says nothing of those, and each instalment would wait for the answers to the last.
+func (c *crowd) inherit() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.inheritsUntil.Store(int64(time.Since(c.began) + stuckTime))
+	c.size.Store(max(c.size.Load(), c.inherited()))
+}
+
+func (c *crowd) inheriting() bool { return int64(time.Since(c.began)) < c.inheritsUntil.Load() }
+
+// inherited is nothing for a server whose cores are known to be full.
+func (c *crowd) inherited() int64 {
+	if c.tooMany.Load() > 0 {
+		return 0
+	}
+	return min(c.firstMost/2, crowdRequests)
+}
+
+// leadsMore reports whether a server's new routes name it for a shard that its last did not.
+func leadsMore(last, routes *tesselv1.Routes) bool {
+	for shard, leader := range routes.GetLeaders() {
+		if leader >= 0 && leader == routes.Self && shard < len(last.GetLeaders()) && last.Leaders[shard] != last.Self {
+			return true
+		}
+	}
+	return false
 }

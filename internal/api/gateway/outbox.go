@@ -26,6 +26,8 @@ type outbox struct {
 	conn  *conn
 	// These are as in ReceiptBatch.
 	sendLimit, arrived atomic.Uint64
+	// tellArrived asks for a batch though it has no receipts.
+	tellArrived atomic.Bool
 
 	mu      sync.Mutex
 	drained sync.Cond

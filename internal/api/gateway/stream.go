@@ -53,7 +53,11 @@ func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *o
 			return refusal.New(refusal.Invalid, "a batch has %d requests and %d tags; it needs one tag for each of at most %d requests",
 				n, len(batch.Tags), apiwire.BatchItems)
 		}
-		out.arrived.Add(uint64(len(batch.Requests)))
+		// A link that was idle sends little until it hears what has arrived, which must then not wait for the first receipts.
+		if out.arrived.Add(uint64(len(batch.Requests))); len(batch.Requests) >= fewestRequests && s.crowd.inheriting() {
+			out.tellArrived.Store(true)
+			out.ready.Ring()
+		}
 		if err := out.expect(len(batch.Requests)); err != nil {
 			return err
 		}
@@ -84,9 +88,12 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 		if err != nil {
 			return err
 		}
-		batch := &receipts.Rest
+		batch, prompt := &receipts.Rest, out.tellArrived.Load() && out.tellArrived.Swap(false)
 		batch.SendLimit, batch.Arrived = out.sendLimit.Load(), out.arrived.Load()
 		if routes := s.home.Backend.Routes(); routes != told {
+			if leadsMore(told, routes) {
+				s.crowd.inherit()
+			}
 			batch.Routes, batch.Version, told = routes, version.Current, routes
 		}
 		if list := s.keys.Revocations(); beat && !bytes.Equal(list, toldRevoked) {
@@ -95,7 +102,7 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 		if beat {
 			batch.UptimeMs, batch.Awaiting = limits.Reading(s.clock.Uptime()), uint32(s.settlements.Open())
 		}
-		if beat || receipts.Len() > 0 || batch.Routes != nil || batch.SendLimit != toldLimit {
+		if beat || prompt || receipts.Len() > 0 || batch.Routes != nil || batch.SendLimit != toldLimit {
 			toldLimit = batch.SendLimit
 			if err := receipts.send(stream); err != nil {
 				return err

@@ -47,6 +47,8 @@ func (r *rushes) await(ctx context.Context) {
 	if began := r.began.Load(); began != nil {
 		if left := rushFor - time.Since(*began); left > 0 {
 			syncx.Sleep(ctx, min(left, rushFor))
+		} else if left <= rushFor-rushEvery {
+			r.began.CompareAndSwap(began, nil) // Later calls need not read the clock.
 		}
 	}
 }

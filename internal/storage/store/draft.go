@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 )
 
 // draftTableBytes bounds the memory that a table's index and filter take while it is written.
@@ -66,6 +68,7 @@ type tableFile struct {
 }
 
 func (t *tableFile) Write(p []byte) error {
+	threads.GiveWay(context.Background())
 	_, err := t.buffer.Write(p)
 	return err
 }

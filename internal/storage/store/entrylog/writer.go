@@ -1,11 +1,13 @@
 package entrylog
 
 import (
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-freight/tessel/internal/platform/scratch"
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -59,6 +61,7 @@ func (w *Writer) writeIfFull() {
 }
 
 func (w *Writer) writePending() {
+	threads.GiveWay(context.Background())
 	for rest := w.pending; len(rest) > 0; {
 		number, offset, room := w.entryLog.locate(w.written)
 		n := min(int64(len(rest)), room)
