@@ -13,7 +13,8 @@ const (
 	// farBehind is also the most that is sent in one go.
 	farBehind = 128 << 10
 	// A group that has saved nothing for catchUpPause is idle, or needs that follower.
-	catchUpPause = 50 * time.Millisecond
+	// One that has only its applying left to do is overloaded, and keeps the limit for applyPause.
+	catchUpPause, applyPause = 50 * time.Millisecond, time.Second
 	// Those entries are read on the loop, which every step waits for. So a pass stops reading after readSlice,
 	// and followers gain nothing while reading takes over one part in readShare of the time. See journal/a-gentle-return.md.
 	readSlice = 500 * time.Microsecond
@@ -84,7 +85,8 @@ func (g *Group) catchUpAllowance(from uint64) (bytes int64, limited bool) {
 	if bytes = c.bytes; g.engine.reading.inPass >= readSlice {
 		bytes = 0
 	}
-	return min(bytes, farBehind), keepingUp > 0 && now-c.savedAt < catchUpPause
+	pause := now - c.savedAt
+	return min(bytes, farBehind), keepingUp > 0 && (pause < catchUpPause || g.applied.index < g.log.commit && pause < applyPause)
 }
 
 // groupsCatchingUp is at least one. It is counted once for each poll.
