@@ -21,3 +21,18 @@ A group's applier goes at once if it leads, has no leader, has a reader waiting,
 **Its gain was not measured.** That takes the whole of `scenarios/drain.yaml` on a machine that runs nothing else, with and without `Config.Crowded`.
 
 **Test.** `multiraft.TestAReturningServerReplaysOnOneCoreWhileOthersNeedTheRest`. The seeded days have no crowded machine, and the rule only delays a follower's applier, as their slow disks do.
+
+## The leaders were the tail
+
+With traces, bystanders waited longer at a return than at the failure. The cause was not the returning server: **the survivors' Raft loops stood still for 20 to 190 ms at a time,** reading its backlog from their logs.
+That was 105 of the loops' 304 ms of CPU in a return's first 300 ms. The limit was in bytes, and 96 MiB a second is 300,000 small events.
+
+| Change | The longest wait in each return, ms |
+| --- | --- |
+| Before: eight thaws at 25,000 events a second, on nine cores of a busy machine | 164, 131, 74, 76, 61, 196, 74, 129 |
+| A pass stops reading after 0.5 ms, and gains only while reading takes an eighth of the time. The same load. | 56, 45, under 20, 32, 50, 80 |
+| That, at 50,000 a second on a quiet machine: ten thaws | 52, 26, **176**, 28, 37, **124**, 33, 25, **96**, 48 |
+| The same, for eight restarts | 51, 63, 33, 42, 35, 48, 47, 40 |
+
+A thawed server had caught up after 0.6 to 0.8 s, and a restarted one 1.2 to 1.8 s after its start. In two of the three long waits the limit had been lifted. Later traces showed why: a group had applied nothing for 50 ms, and so seemed idle.
+It now holds while the leader has committed entries to apply, or the other follower is merely late. The drain and the long journal were not run again for this.

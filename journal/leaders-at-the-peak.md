@@ -19,3 +19,8 @@ There were two causes.
 Both would be best here. But with a freeze every 4 s at 50,000 events a second, a server that had just taken over or caught up passed that 80% too. That was 16 faults of 54, and they cost 133 to 276 ms where the rest cost about 65.
 I had reckoned with the mean of 55%. Time away matters more, and a false alarm teaches its link for ten minutes, so a long peak pays only at its start.
 The longer patience is the commit "Give a server whose cores are full longer before it is a suspect", and was reverted. A signal that only overload gives, such as refusing requests, might have both.
+
+## A backlog is that signal
+
+The longer patience is back, for a server that has had 1 MiB of unanswered requests at both ends of 100 ms in which it used half its cores. A takeover's backlog is gone in 30 ms, and a slow handler's uses no cores.
+Two runs at the peak had no suspicion and no election, though gaps reached 38 ms. They were not run beside a build without it.
