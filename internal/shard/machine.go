@@ -345,9 +345,10 @@ func (m *Machine) trim(cacheBytes int) {
 	laneBytes := laneRoom(cacheBytes)
 	m.lanes.Trim(laneBytes)
 	m.timerCache.trim(cacheBytes / 4)
-	m.labelCache.trim(cacheBytes / 4)
 	recentWriter{&m.rowWriter}.trim(cacheBytes / 8)
-	m.heads.cached.Trim(cacheBytes - laneBytes - m.commitments.open.Size() - m.timerCache.bytes - m.labelCache.bytes)
+	left := cacheBytes - laneBytes - m.commitments.open.Size() - m.timerCache.bytes
+	m.labelCache.trim(max(left-m.HeadBytes(), cacheBytes/16)) // Every step needs its head, so those come first.
+	m.heads.cached.Trim(left - m.labelCache.bytes)
 }
 
 // applyCommand, like the rules that it calls, returns nil if it has neither an objection nor anything to add.
