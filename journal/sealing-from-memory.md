@@ -29,6 +29,43 @@ No format changes. A head lists the entries that were left out as a chunk before
 - **Room.** A checkpoint waits for a seal that is near, until the shards hold 168 MiB in place of 112.
 - **Smaller segments on a site of three.** Its 24 shards hold about 9 MiB each when memory is short, so segments have 8 to 10 MiB of entries where they had 16 to 23. A server with fewer shards has larger ones.
 
+## What it gave
+
+`tessel bench --local --server-cores 4 --warmup 3s --seed 4409 --concurrency 16384`, for 14 s of commitments and 12 of steps, in turn on a machine of its own. That machine's host was busy, and one build varied by half.
+The earlier build puts most of its sealing off in a run so short, and the later puts none off. Bytes are what the disk counted over 4 s.
+
+| | Before | After | With 200 MiB in place of 112 | With followers that gather 256 KiB in place of 32 |
+| --- | --- | --- | --- | --- |
+| Commitments, thousands a second | 117, 109, 165 | 136, 129, 158 | 130, 129, 192 | 135, 116, 185 |
+| CPU for each, µs | 88, 92, 63 | 76, 79, 65 | 80, 81, 55 | 76, 90, 56 |
+| p99, ms | 442, 509, 249 | 333, 389, 391 | 501, 505, 268 | 509, 659, 241 |
+| KB written for each | 4.6, 4.5, 4.9 | 3.4, 3.7, 3.7 | 3.6, 3.3, 3.4 | 4.1, 3.4, 3.4 |
+| Steps, thousands a second | 342, 396 | 349, 406 | | |
+| KB written for each | 2.6, 2.8 | 2.3, 2.2 | | |
+
+**The bytes are sure, and the gain in rate is within the noise.** The last two columns showed nothing either, and were not kept. A server's peak memory was 1.3 to 1.6 GB, against 1.2 to 1.5.
+
+With counters on a loaded machine, 74 to 79% of the entries of a 15 s run never reached the entry log, and about nine in ten after the first round. In that round all shards fill at once, so most write a checkpoint first.
+Followers then stopped working out a sum that only a differing file needs. That was not timed; the hash that it used was 0.9% of the servers' CPU with commitments, and 1.5% with steps, and leaders keep half of it.
+
+## What stands in the way
+
+One profile of each on that machine, in shares of the three servers:
+
+| | Commitments | Steps |
+| --- | --- | --- |
+| Applying | 27% | 18% |
+| Making segments, and reading them back | 10% | 17% |
+| Writing their files | 2% | 4% |
+| Checkpoints | 6% | 7% |
+
+- **Applying has no peak.** Its sixteen largest functions are 11 of the 27, and none is over 1.6. A window of 24 commands in place of 8 gave 6.3 to 6.6 µs a commitment in `BenchmarkLayout`, against 5.4 to 6.9.
+  [Flat types for the rules](flat-records.md) are still the one large step. Messages, timers, long actions and deadlines are as flat: applying is 8 to 14% of their profiles in `test/cost`, and was left alone.
+- **Sealing is mostly MinLZ and SHA-256, three times.** Followers could skip the file's hash if the leader also logged a quick one, for about 1.5% with steps. That needs a new field.
+- **Each cycle makes about seven files and eleven flushes.** Finding inodes alone was over 1% on a file system with no journal.
+- **Unpacking a proposal allocates it afresh on each replica,** which is perhaps 1%. Its memory could be used again, but no test yet proves that a machine keeps no pointer into a batch. Write that test first.
+- **The Raft log writes each batch of under 124 KiB twice.** By the sums that is most of the 0.7 KB a commitment that the files do not account for. It was not counted.
+
 ## Every pair
 
 | Beside | Test, or why none applies |
