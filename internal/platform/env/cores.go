@@ -10,9 +10,11 @@ import (
 type Cores func() (count, waiting int)
 
 func cores() (count, waiting int) {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}}
 	metrics.Read(samples)
-	return threads.Most(), int(samples[0].Value.Uint64())
+	count = threads.Most()
+	// Go takes those on spare threads for running, though they wait in the kernel.
+	return count, int(samples[0].Value.Uint64()) + max(int(samples[1].Value.Uint64())-count, 0)
 }
 
 // Full reports whether as many goroutines wait as can run. It is false for a nil Cores.

@@ -34,8 +34,8 @@ func Follow(ctx context.Context) {
 	restore, watch := restorer(), newLookout()
 	most := runtime.GOMAXPROCS(0)
 	Hurry() // A start is urgent too, and libraries size themselves during it.
-	for stay := shortestStay; most >= quietProcs && awaitQuiet(ctx, stay) && runtime.GOMAXPROCS(0) == most; {
-		withheld.Store(int64(most))
+	for stay := shortestStay; most >= quietProcs && awaitQuiet(ctx, stay, most, restore) && runtime.GOMAXPROCS(0) == most; {
+		usual.Store(int64(most))
 		runtime.GOMAXPROCS(quietProcs)
 		began := time.Now()
 		collect := watch.keep(ctx)
@@ -43,7 +43,7 @@ func Follow(ctx context.Context) {
 			restore()
 			most = runtime.GOMAXPROCS(0)
 		}
-		withheld.Store(0)
+		usual.Store(0)
 		if stay = min(2*stay, longestStay); time.Since(began) >= worthwhile {
 			stay = shortestStay
 		}
@@ -64,17 +64,23 @@ func restorer() func() {
 }
 
 // awaitQuiet reports false if ctx ended first.
-func awaitQuiet(ctx context.Context, stay time.Duration) bool {
-	for {
+func awaitQuiet(ctx context.Context, stay time.Duration, most int, restore func()) bool {
+	for lately := startMeter(); ; {
 		if hurried.Swap(0) == 1 {
 			syncx.Sleep(ctx, hurryFor)
 		}
-		began, before := time.Now(), readUsage()
+		used := startMeter()
 		if !syncx.Sleep(ctx, stay) {
 			return false
 		}
-		if readUsage().cpu-before.cpu < time.Since(began)*9/10 && hurried.Load() == 0 {
+		if used.cores() < 0.9 && hurried.Load() == 0 {
 			return true
+		}
+		if time.Since(lately.began) >= spareStay {
+			if lately.cores() >= takeAbove*float64(most) && maySpare(most) {
+				useSpares(ctx, most, restore)
+			}
+			lately = startMeter()
 		}
 	}
 }

@@ -3,6 +3,7 @@ package threads
 import (
 	"runtime"
 	"runtime/metrics"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,7 +31,7 @@ func follow(tb testing.TB) <-chan struct{} {
 func awaitOneThread(tb testing.TB) {
 	tb.Helper()
 	// On two cores, Follow passes through as many threads while it reads Go's default.
-	require.Eventually(tb, func() bool { return withheld.Load() != 0 && runtime.GOMAXPROCS(0) == quietProcs }, time.Minute, time.Millisecond)
+	require.Eventually(tb, func() bool { return usual.Load() != 0 && runtime.GOMAXPROCS(0) == quietProcs }, time.Minute, time.Millisecond)
 }
 
 func count(metric string) uint64 {
@@ -66,11 +67,35 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 	t.Run("a hurry ends the watch, and the program's own setting stays", func(t *testing.T) {
 		runtime.GOMAXPROCS(allowed + 1)
 		Hurry()
-		require.Eventually(t, func() bool { return withheld.Load() == 0 }, time.Minute, 100*time.Millisecond)
+		require.Eventually(t, func() bool { return usual.Load() == 0 }, time.Minute, 100*time.Millisecond)
 		<-ended
 		require.Equal(t, allowed+1, runtime.GOMAXPROCS(0))
 		require.Equal(t, allowed+1, Most())
 	})
+}
+
+func TestSpareThreadsGoWithTheLoadAndNeverCountAsCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(allowed))
+	useSpares(t.Context(), allowed, func() {
+		require.Equal(t, allowed+spareProcs, runtime.GOMAXPROCS(0))
+		require.Equal(t, allowed, Most())
+		runtime.GOMAXPROCS(allowed)
+	})
+	require.Equal(t, allowed, runtime.GOMAXPROCS(0))
+	require.Equal(t, allowed, Most())
+}
+
+func TestAChosenNumberOfThreadsGetsNoSpares(t *testing.T) {
+	cores := runtime.NumCPU()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
+	t.Setenv("GOMAXPROCS", "")
+	require.True(t, maySpare(cores))
+	t.Setenv("GOMAXPROCS", strconv.Itoa(cores))
+	require.False(t, maySpare(cores))
+	t.Setenv("GOMAXPROCS", "")
+	runtime.GOMAXPROCS(cores + 1)
+	require.False(t, maySpare(cores), "the program has changed it")
+	require.False(t, maySpare(cores+1), "it is not the machine's number")
 }
 
 // BenchmarkHeldUp has goroutines begin to compute in a quiet process, and reports how late a timer then is, as a heartbeat would be.

@@ -1,4 +1,4 @@
-// Package threads keeps a quiet process on one thread, and gives a busy one all that it may use.
+// Package threads keeps a quiet process on one thread, and gives a busy one all that it may use, and two spares while its cores are nearly full.
 //
 // Whenever a goroutine becomes ready, Go wakes a spare thread to look for work. A server that gets a
 // few hundred events a second spends more on that than on the events. With GOMAXPROCS at 1 it would not, but
@@ -7,6 +7,7 @@
 package threads
 
 import (
+	"cmp"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -16,18 +17,18 @@ import (
 const hurryFor = 2 * time.Second
 
 var (
-	// withheld is what GOMAXPROCS was, while it is lowered.
-	withheld atomic.Int64
+	// usual is what GOMAXPROCS was, while it is lowered or raised.
+	usual atomic.Int64
 	// hurried is 1 from a call of Hurry until Follow has seen it.
 	hurried atomic.Uint32
 )
 
-// Most is how many threads the process runs on when it is busy. Size things by it, and not by GOMAXPROCS.
+// Most is how many cores the process has when it is busy. Size things by it, and not by GOMAXPROCS.
 func Most() int {
-	// It is set before GOMAXPROCS falls, and cleared after that has risen.
-	before := withheld.Load()
+	// It is set before GOMAXPROCS changes, and cleared after that is back.
+	before := usual.Load()
 	now := runtime.GOMAXPROCS(0)
-	return max(int(before), now, int(withheld.Load()))
+	return cmp.Or(int(before), int(usual.Load()), now)
 }
 
 // Hurry says that urgent work is coming. The process takes all its threads now, and keeps them for hurryFor. It does not block.
