@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/calls"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/host/permit"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // InFlight is a step from when it is decided until its result is dealt with.
@@ -191,6 +192,7 @@ func (a *Subject) submit(f *InFlight, step *decide.Step) {
 	// A refusal from the inbox may only clear the copy of a request that ran on a tractor, so repeats must ask for the first result.
 	if f.request != nil && (entry.Takes == 0 || entry.Request.Refusal == nil) {
 		f.receipt = entry.Receipt()
+		prefetch.Beyond(f.receipt)
 	}
 	if last := a.inFlight.last; last != nil && last.view == f.view && last.position+1 != f.position {
 		a.violated("entry %d was decided after entry %d", f.position, last.position)

@@ -1,9 +1,45 @@
 package actor
 
-// requestIndex finds requests by id. Most subjects have one at a time, which needs no map.
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// fewRequests are quicker to search than to keep in a map.
+const fewRequests = 64
+
+// requestIndex finds requests by id. Most subjects have one at a time, which needs no memory of its own.
+// A search goes by the ids' hashes, so that it need not fetch the other requests.
 type requestIndex struct {
-	one  *Request
+	one  indexed
+	few  []indexed
 	more map[requestID]*Request
+}
+
+type indexed struct {
+	hash    uint64
+	request *Request
+}
+
+func (e indexed) is(hash uint64, id requestID) bool {
+	return e.hash == hash && e.request != nil && e.request.id() == id
+}
+
+// find returns nil if no request has the id.
+func (x *requestIndex) find(hash uint64, id requestID) *Request {
+	if x.one.is(hash, id) {
+		return x.one.request
+	}
+	for _, e := range x.few {
+		if e.is(hash, id) {
+			return e.request
+		}
+	}
+	if len(x.more) == 0 {
+		return nil
+	}
+	return x.more[id]
 }
 
 // add returns the request that has r's id, which is r if there was none.
@@ -11,19 +47,20 @@ func (x *requestIndex) add(r *Request) *Request {
 	if r.indexed {
 		return r
 	}
-	if x.one != nil && x.one.id() == r.id() {
-		return x.one
-	}
-	if first := x.more[r.id()]; first != nil {
+	id := r.id()
+	e := indexed{id.hash(), r}
+	if first := x.find(e.hash, id); first != nil {
 		return first
 	}
 	switch r.indexed = true; {
-	case x.one == nil:
-		x.one = r
+	case x.one.request == nil:
+		x.one = e
+	case len(x.few) < fewRequests:
+		x.few = append(x.few, e)
 	case x.more == nil:
-		x.more = map[requestID]*Request{r.id(): r}
+		x.more = map[requestID]*Request{id: r}
 	default:
-		x.more[r.id()] = r
+		x.more[id] = r
 	}
 	return r
 }
@@ -35,14 +72,20 @@ func (x *requestIndex) replace(r *Request) {
 }
 
 func (x *requestIndex) remove(r *Request) {
-	if x.one == r {
-		x.one = nil
-	} else if r.indexed {
+	if !r.indexed {
+		return
+	}
+	if r.indexed = false; x.one.request == r {
+		x.one = indexed{}
+	} else if i := slices.IndexFunc(x.few, func(e indexed) bool { return e.request == r }); i >= 0 {
+		last := len(x.few) - 1
+		x.few[i] = x.few[last]
+		x.few = slices.Delete(x.few, last, last+1)
+	} else {
 		delete(x.more, r.id())
 	}
-	r.indexed = false
 }
 
-func (x *requestIndex) has(id requestID) bool {
-	return x.one != nil && x.one.id() == id || x.more[id] != nil
-}
+func (x *requestIndex) has(id requestID) bool { return x.find(id.hash(), id) != nil }
+
+func (id requestID) hash() uint64 { return xxhash.Sum64String(id.name) + id.sequence }

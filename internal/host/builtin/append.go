@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // The two forms of the log's one command.
@@ -59,6 +60,7 @@ func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Ou
 			Action: call.Target, Destination: call.Destination, Data: call.Data, Key: call.Key, Deadline: call.Deadline, Repeat: s.kind.repeats[call.Target],
 			After: call.After, EarliestStart: call.EarliestStart, LatestStart: call.LatestStart, ReportWithinMs: uint32(s.kind.within[call.Target].Milliseconds()),
 		}
+		prefetch.Beyond(promise)
 		if s.kind.offline[call.Target] {
 			promise.OnBoard, promise.StartsOffline = true, true
 		}

@@ -8,11 +8,12 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // Settlement is what a result proves, or nil.
 func (s *Shard) Settlement(result kind.Result, basis tesselv1.Basis) *tesselv1.Settlement {
-	into := new(tesselv1.Settlement)
+	into := prefetch.New[tesselv1.Settlement]()
 	into.Basis, into.By, into.Reason, into.Data = basis, s.Self.Name, result.Reason, result.Data
 	switch result.Ending {
 	case kind.Done:

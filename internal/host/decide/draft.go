@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 const usualEntryBytes = 4 << 10
@@ -241,7 +242,7 @@ type opened struct {
 func (d *Draft) changeFrom(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) (c *tesselv1.Commitment) {
 	switch d.list(change); {
 	case change.GetOpen() != nil:
-		d.opened = new(opened)
+		d.opened = prefetch.New[opened]()
 		c = d.applyTo(&d.opened.commitment, nil, change)
 	case change.GetRelease() && d.opened != nil && before == &d.opened.commitment:
 		// Nobody has it as it was opened, so it needs no copy.

@@ -18,3 +18,7 @@ next:
 
 done:
 	RET
+
+// func linesAt(start, size uintptr)
+TEXT ·linesAt(SB), NOSPLIT, $0-16
+	JMP ·lines(SB)

@@ -8,6 +8,20 @@ import "unsafe"
 // Value starts to fetch a value.
 func Value[T any](value *T) { lines(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
+// New is new, for a loop that does much else between one allocation and the next. Go hands out values of a size
+// one after another, from memory that is in no cache, so this starts to fetch a place that a later call should get.
+func New[T any]() *T {
+	value := new(T)
+	Beyond(value)
+	return value
+}
+
+// Beyond is the fetch of New, for a value that has just been allocated.
+func Beyond[T any](value *T) {
+	size := unsafe.Sizeof(*value)
+	linesAt(uintptr(unsafe.Pointer(value))+2*size, size+lineBytes)
+}
+
 // Bytes starts to fetch some bytes, or the start of many.
 func Bytes(b []byte) { lines(unsafe.Pointer(unsafe.SliceData(b)), uintptr(min(len(b), mostBytes))) }
 
