@@ -11,9 +11,9 @@ import (
 )
 
 // A follower lets this much gather, for this long. Unless it is hurried nobody waits for its
-// machine, and one large call costs far less than many small ones.
+// machine, and one large call costs far less than many small ones. It often finds a commitment's settlement with its opening.
 const (
-	lazyApplyBytes = 32 << 10
+	lazyApplyBytes = 256 << 10
 	lazyApplyPolls = 4
 )
 
