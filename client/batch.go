@@ -9,17 +9,13 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/platform/fifo"
-	"github.com/tessel-freight/tessel/internal/platform/pace"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
-// restParts is as in pace.Gatherer.
-const restParts = 16
-
-// write sends whatever has gathered since it last sent. It waits for more only while its server is busy, and slow to answer anyway.
+// write sends whatever has gathered since it last sent. So batching adds no wait.
 func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
 	var w batcher
-	for began := time.Now(); ; {
+	for {
 		select {
 		case <-l.ready:
 		case <-l.ctx.Done():
@@ -29,9 +25,6 @@ func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
 		// If sending fails, the reader learns why.
 		if len(w.taken) > 0 && stream.SendMsg(w.sorted()) != nil {
 			return
-		}
-		if rest := w.gatherer.Rest(time.Since(began), restParts); len(w.taken) > 0 && !w.more {
-			time.Sleep(rest)
 		}
 		w.reset()
 	}
@@ -43,9 +36,6 @@ type batcher struct {
 	// keys has the high bits of each one's subject's hash, and its place in taken.
 	keys  []uint64
 	batch apiwire.OutgoingBatch
-	// more says that the batch left some calls in the queue.
-	more     bool
-	gatherer pace.Gatherer
 }
 
 // placeMask needs BatchItems to be a power of two.
@@ -84,8 +74,7 @@ func (c *Client) nextBatch(l *link, w *batcher) {
 	}
 	c.takeQueued(l, w, now)
 	w.batch.HeardMs = l.uptimeMS
-	w.gatherer.Passed(len(w.taken), l.sent.Len())
-	if w.more = l.queue.Len() > 0; w.more {
+	if l.queue.Len() > 0 {
 		l.ready.Ring()
 	}
 }

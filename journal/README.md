@@ -192,7 +192,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 - [Batches](batches.md): carrying requests from the stream to the proposal.
 - [The host in batches](the-host-in-batches.md): a commitment's stages, and what each change gained.
 - [The host as a state machine](the-host-as-a-state-machine.md): its packages, less garbage, takeovers in batches, and why its CPU hardly fell.
-- [Gathering](gathering.md): why fewer instructions bought nothing, and what larger batches and fewer visits gave.
+- [Fewer visits](fewer-visits.md): why fewer instructions bought nothing, a way to time small changes, and what each of eleven gave.
 - [Where a commitment's CPU goes](where-a-commitment-goes.md): the whole profile, seven small gains, and the roofline.
 - [Four cores at their peak](four-cores-at-their-peak.md): only CPU limits them, and what did not help.
 - [The size of a crew](the-size-of-a-crew.md): when a shard's turns get another goroutine.

@@ -50,5 +50,39 @@ Three such servers kept 70,000 commitments a second, so each of twenty keeps 0.5
 | The median freeze, ms | 89, 77, 101, beside 89 | 58, beside 84 | About 20 |
 
 **Plain commitments gained nothing.** Applying takes 41% fewer instructions and the host allocates under half as much, and neither shows in the rate. A build from halfway, with [both remedies for moving leaders](leaders-at-the-peak.md), gave 141, 135 and 147 on another such machine.
-What stands in the way is not known. The host's profile is flat and mostly waits for memory, so fewer instructions may buy little. Needless failovers and [packing](packed-proposals.md) are the other suspects.
-The next step is one quiet profile of the whole server, with cycles and cache misses, and then each merged change timed in turn.
+The reason is that a commitment's time is spent in bringing memory to cores, and [fewer instructions bring no less](fewer-visits.md).
+
+## Three servers, by part
+
+µs for a commitment over all three, from the shares of one profile by `perf`, of a busy machine with a disk. They are scaled to the 60 µs of a quiet run, which kept 156,000 a second.
+This is before [fewer visits](fewer-visits.md), and before entries were sealed from memory.
+
+| Part | µs | The bare model |
+| --- | --- | --- |
+| Applying, on three replicas | 12.5 | 10.5 with the next row, and all hashes |
+| The host: deciding; results; calls | 10.0; 3.6; 2.0 | |
+| The gateway and dispatch | 2.0 | None |
+| Sealing; checkpoints; their files in the kernel | 4.7; 3.3; 3.2 | 0.8 of copies |
+| Raft and the log; packing; links | 3.5; 0.4; 0.6 | None |
+| The kernel: sockets; the log | 1.9; 1.3 | 2.6, with its files |
+| Allocating 8 KB; marking; write barriers; sweeping | 3.5; 1.7; 1.0; 0.9 | None |
+| The scheduler, with its futexes | 2.7 | None |
+| Page faults | 0.5 | |
+| Standbys, which stop at this rate, and weighing | 0.3 | None |
+
+With fewer visits, the host and the gateway went from 1.3 or 1.4 times applying to between 1.0 and 1.1, in two and three profiles of a busy machine.
+
+**What stands in the way** of 25 µs:
+
+- **No line is large.** In the host and the gateway, the largest after the socket's write is the entry's hash, at 0.5 µs. The next twenty have 0.1 to 0.3 each, and nearly all are a first touch of some memory.
+- **The cores are 80 to 85% busy.** A save takes 11 ms: 4 until its round, 7 until its applier, and 0.3 there. Of the 7, a flush is 2. On a disk in memory one run had the same 7, so most is waiting for a core on whichever server is then the slowest.
+- **Each record is a generated message.** A commitment allocates 2.7 KB of small objects on its leader, and 3 KB of the log's bytes on the three.
+
+Next, in order:
+
+1. Use a commitment's record, its promise and its receipt again. That needs performers and receivers to give up keeping them. It is about 2 µs, by the profile.
+2. Receive frames into pooled buffers, and unpack into those. They are a fifth of all bytes allocated.
+3. Move the report and the rare fields out of an attempt, which has 14 lines and is touched in three visits.
+4. Time each by [switches within one run](fewer-visits.md#timing-small-changes). Whole runs cannot show them.
+
+One caller's wait was not worked on.

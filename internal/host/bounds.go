@@ -17,8 +17,8 @@ const (
 	// The memory of this many requests, or steps, is fetched together.
 	admittedAtOnce     = 32
 	acknowledgedAtOnce = 16
-	// restParts is as in pace.Gatherer.
-	restParts = 8
+	// A shard is busy while it has any release under way, and busyCommands await their results.
+	busyCommands = 32
 )
 
 // Concurrency.

@@ -16,7 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host"
 )
 
-func busy(c *host.Config) { c.LeastRest = time.Millisecond }
+func busy(c *host.Config) { c.AlwaysBusy = true }
 
 // fickle ends each call at once, unless it is given something else to do.
 type fickle struct {

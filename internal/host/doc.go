@@ -31,8 +31,8 @@
 //
 // # A busy shard
 //
-// While many steps are in flight and saves are slow, the worker rests after each batch, for an eighth of a save, so that its next is larger.
-// It then also does step 5, and step 6 for a performer whose calls have been instant. So 5, 6 and 7 run in a row on one core.
+// While a shard has many steps in flight, and releases among them, its worker does step 5 too, and step 6 for a performer whose
+// calls have been instant. So 5, 6 and 7 run in a row on one core, which has their memory in its cache.
 // If such a call does not return within two helpAfter, another goroutine takes the worker's place.
 //
 // # Slow handlers

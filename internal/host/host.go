@@ -74,8 +74,8 @@ type Config struct {
 	MayStart func(*tesselv1.Commitment) bool
 	// OnBoard is for the same rig. It says which subjects fire their own timers and release ahead.
 	OnBoard func(subject string) bool
-	// LeastRest is for rigs that are too small to make a shard busy. Each then acts as if it were, and its worker rests this long.
-	LeastRest time.Duration
+	// AlwaysBusy is for rigs that are too small to make a shard busy. Each then acts as if it were.
+	AlwaysBusy bool
 }
 
 // These are what a host is given.
@@ -108,8 +108,8 @@ type Host struct {
 
 	// began is where the stopwatch of handlers starts.
 	began time.Time
-	// leastRest is 0, except in tests of what a busy shard does.
-	leastRest time.Duration
+	// alwaysBusy is as in Config.
+	alwaysBusy bool
 	// scratches are lent to the goroutines that give turns.
 	scratches sync.Pool
 	failures  failureLog
@@ -124,7 +124,7 @@ type Host struct {
 
 // New starts a host.
 func New(config Config) *Host {
-	h := &Host{Env: newEnv(config), began: time.Now(), inquire: config.Inquire, leastRest: config.LeastRest}
+	h := &Host{Env: newEnv(config), began: time.Now(), inquire: config.Inquire, alwaysBusy: config.AlwaysBusy}
 	h.Ctx, h.cancel = context.WithCancel(context.Background())
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
 	h.cores = permit.NewCores(h.Cores)

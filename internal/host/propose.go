@@ -2,7 +2,6 @@ package host
 
 import (
 	"slices"
-	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host/actor"
@@ -38,8 +37,8 @@ type outgoing struct {
 	open    proposal
 	sealed  fifo.Queue[*proposal]
 	sending bool
-	// unanswered counts the commands that have left. It needs no lock.
-	unanswered atomic.Int64
+	// unanswered counts the commands that have left.
+	unanswered int
 }
 
 // Submit sends a command that is not a step, behind the steps that were decided before it.
@@ -96,7 +95,7 @@ func (t *runner) propose() {
 	}
 	for o.sending = true; o.sealed.Len() > 0; {
 		p := o.sealed.Pop()
-		t.workers.gatherer.Passed(len(p.commands), int(o.unanswered.Add(int64(len(p.commands)))))
+		o.unanswered += len(p.commands)
 		t.mu.Unlock()
 		t.Cluster.Propose(t.Number, p.commands, p.answered)
 		t.mu.Lock()

@@ -25,7 +25,6 @@ func (a *answered) due() bool { return a.waiting.Len() > 0 && !a.taking }
 // answered takes a proposal's results, on the goroutine that brought them. It runs none of the application's code.
 func (p *proposal) answered(results []*pb.Result) {
 	t := p.runner
-	t.outgoing.unanswered.Add(-int64(len(results)))
 	if p.results = results; p.round != nil {
 		t.calls.EndRound(p.round)
 	}
@@ -44,13 +43,18 @@ func (t *runner) leaveForWorker(p *proposal) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	a := &t.answered
-	if behind := a.taking || a.waiting.Len() > 0; !behind && (!t.workers.busy || t.closed || slices.ContainsFunc(t.workers.all, (*worker).servesSlowKind)) {
+	leave := a.taking || a.waiting.Len() > 0 || t.busy() && !t.closed && !slices.ContainsFunc(t.workers.all, (*worker).servesSlowKind)
+	if t.outgoing.unanswered -= len(p.commands); !leave {
 		return false
 	}
 	if a.waiting.Push(p); a.due() {
-		t.rouseWorker()
+		t.callWorker()
 	}
 	return true
+}
+
+func (t *runner) busy() bool {
+	return t.host.alwaysBusy || t.outgoing.unanswered >= busyCommands && t.calls.Attempts.Load()+t.calls.Releases.Load() > 0
 }
 
 func (m *worker) servesSlowKind() bool { return m.serving != nil && m.serving.Kind.Slowness.Slow() }

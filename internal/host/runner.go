@@ -16,7 +16,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/crashguard"
 	"github.com/tessel-freight/tessel/internal/host/load"
 	"github.com/tessel-freight/tessel/internal/host/standby"
-	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // runner holds one shard's subjects that are in memory. It carries mail to them, gives them turns, and carries out their effects.
@@ -68,7 +67,7 @@ func newRunner(h *Host, shard uint32, shards int) *runner {
 	t.loads = h.loader.Add(shards, t.guard, t.standbys, t)
 	t.calls = &calls.Shard{Shard: t.Shard, Shards: uint32(shards), Inquire: h.inquire, AtWork: h.AtWork}
 	t.actors = &actor.Shard{Shard: t.Shard, Host: h.actors, Guard: t.guard, Calls: t.calls, States: t.loads, Cores: h.cores}
-	t.workers.wake, t.workers.roused = make(chan struct{}, 1), syncx.NewBell()
+	t.workers.wake = make(chan struct{}, 1)
 	t.receipts.asking = make(chan struct{}, receiptsAtOnce)
 	t.Run.Store(h.Self.Boot)
 	return t

@@ -6,9 +6,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/host/actor"
 	"github.com/tessel-freight/tessel/internal/platform/fifo"
-	"github.com/tessel-freight/tessel/internal/platform/pace"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
-	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // workers gives a runner's subjects their turns. Usually one goroutine does, so the runner, the queue to its
@@ -31,11 +29,6 @@ type workers struct {
 	surplus int
 	// admitting says that a worker is putting subjects in line, and will start the watch if it needs one.
 	admitting bool
-	// While the shard is busy, a worker that is alone rests after each batch, until restEnds or it is roused.
-	busy, resting bool
-	gatherer      pace.Gatherer
-	restEnds      *time.Timer
-	roused        syncx.Bell
 }
 
 // queueTurn puts a subject in line. Like the rest of this file, it runs under the runner's lock.
@@ -49,17 +42,8 @@ func (t *runner) queueTurn(a *resident) {
 func (t *runner) callWorker() {
 	if c := &t.workers; c.working == 0 {
 		t.addWorker()
-	} else if !c.admitting && !c.resting {
+	} else if !c.admitting {
 		t.startWatch()
-	}
-}
-
-// rouseWorker is callWorker for what must not wait for a rest to end.
-func (t *runner) rouseWorker() {
-	if c := &t.workers; c.resting {
-		c.roused.Ring()
-	} else {
-		t.callWorker()
 	}
 }
 
@@ -154,7 +138,10 @@ func (t *runner) work() {
 	t.mu.Lock()
 	c.all = append(c.all, m)
 	for {
-		t.shift(m)
+		if m.atWork = true; t.runBatches(m) {
+			m.atWork = false
+			t.stopWorking()
+		}
 		if c.parked || t.closed {
 			t.mu.Unlock()
 			return
@@ -164,43 +151,6 @@ func (t *runner) work() {
 		<-c.wake
 		t.mu.Lock()
 	}
-}
-
-// shift works until nothing waits, or the worker is not needed.
-func (t *runner) shift(m *worker) {
-	for more := true; more; more = t.rest() {
-		if m.atWork = true; !t.runBatches(m) {
-			return
-		}
-		m.atWork = false
-	}
-	t.stopWorking()
-}
-
-// rest lets work gather while the shard is busy, and reports whether any has.
-func (t *runner) rest() bool {
-	c := &t.workers
-	span := max(c.gatherer.Rest(time.Since(t.host.began), restParts), t.host.leastRest)
-	if c.busy = span > 0; !c.busy || c.working > 1 || t.closed {
-		return false
-	}
-	if c.resting = true; c.restEnds == nil {
-		c.restEnds = time.NewTimer(span)
-	} else {
-		c.restEnds.Reset(span)
-	}
-	c.stopWatch()
-	t.mu.Unlock()
-	select {
-	case <-c.restEnds.C:
-	case <-c.roused:
-	}
-	t.mu.Lock()
-	c.resting = false
-	if len(c.roused) > 0 {
-		<-c.roused
-	}
-	return t.hasWork()
 }
 
 // hasWork reports whether anything waits for a worker.
@@ -213,13 +163,7 @@ func (t *runner) stopWorking() {
 	c.working, c.surplus = c.working-1, max(c.surplus-1, 0)
 	if c.working > 0 {
 		t.host.cores.Helpers.Add(-1)
-	} else {
-		c.stopWatch()
-	}
-}
-
-func (c *workers) stopWatch() {
-	if c.watching {
+	} else if c.watching {
 		c.watching = false
 		c.watch.Stop()
 	}

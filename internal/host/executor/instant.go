@@ -3,7 +3,7 @@ package executor
 import "time"
 
 // A call that only computes takes less time than waking a goroutine for it, and several goroutines on one destination fight over its lock.
-// So while nearly all calls are that quick, one goroutine makes them in a row. See journal/gathering.md.
+// So while nearly all calls are that quick, one goroutine makes them in a row. See journal/fewer-visits.md.
 const (
 	instantCall = 20 * time.Microsecond
 	// An instant call scores a point, up to twice enoughInstants, and any other loses slowPenalty.

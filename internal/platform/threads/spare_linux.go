@@ -11,7 +11,7 @@ import (
 
 // Go asks the kernel for news of sockets and flushes only when one of its processors has nothing to do, and a
 // system call keeps its processor for a while. On nearly full cores, each hop of a Raft round then waits behind other work.
-// With spare processors one is mostly free to wait in the kernel, which runs it as soon as it wakes. See journal/gathering.md.
+// With spare processors one is mostly free to wait in the kernel, which runs it as soon as it wakes. See journal/fewer-visits.md.
 const (
 	spareProcs = 2
 	// A process takes them once it has used takeAbove of its cores for spareStay, and gives them up after such a time under dropBelow.
