@@ -155,12 +155,21 @@ func (s *tesselStore) Read(ctx context.Context, subject int, each func(uint64, [
 	return nil
 }
 
-// holder names a subject's host, waiting out a move.
+// holder names a subject's host, or the leader of its shard if it has none: an idle subject whose run was fenced gets none until its next request.
 func (s *tesselStore) holder(ctx context.Context, subject int) (string, error) {
 	for {
 		described, err := s.client.API().Describe(ctx, &tesselv1.DescribeRequest{Subject: s.name(subject)})
 		if err != nil || described.Holder != nil {
 			return described.GetHolder().GetName(), err
+		}
+		site, err := s.client.Admin().GetSite(ctx, new(tesselv1.GetSiteRequest))
+		if err != nil {
+			return "", err
+		}
+		for _, shard := range site.Shards {
+			if shard.Shard == described.Shard && shard.Leader != "" {
+				return shard.Leader, nil
+			}
 		}
 		syncx.Sleep(ctx, time.Millisecond)
 	}
