@@ -451,3 +451,27 @@ These were last measured on version 5, in three runs each, at commit b6e89bd; th
 | Time away over five freezes: median and worst, ms | `bench/failover` `--faults 5 --every 5s --warmup 2s` | 65, 83; 69, 104; 66, 79 |
 | Over six kills | `--fault kill --duration 30s --every 5s --warmup 2s` | 82, 120; 110, 157; 105, 134 |
 | Until the next action, after those kills | The same | 251, 353; 325, 376; 235, 364 |
+
+## On separate machines, in versions 1 to 5
+
+These machines spend their own cores on their network, and differ in speed by up to two. A bare round trip has a p99 of 4 to 5 ms,
+and a step makes two. [The journal](separate-machines.md) has the earlier runs and their commits.
+
+| Run | Version | Result |
+| --- | --- | --- |
+| Commitments a second on 3 servers, with 12,000 in flight for 30 s; with keys, for 15 s | 5 | 65,000; 34,000 |
+| The same on [20](twenty-servers.md), with 72,000 in flight | 5 | 279,000; 132,000, with **p99s of 3.4 and 4.5 s**. Each server keeps **0.64 and 0.59** as many as on three, where the aims are 0.8 and 0.65. |
+| The median wait at 50,000/s on 3, 5 and 20 servers, three runs of 10 s in turn | 3 | 7.5, 8.8 and 10.2 ms; 10.9, 12.2 and 12.9 ms; 10.6, 10.9 and 11.6 ms. The p99s were 23 to 35 ms. |
+| The peak of a site that grew from 3 servers to 6, and to 24, three loads of 10 s | 3 | 228,000 to 240,000 a second, and 596,000, 720,000 and 923,000. In the median a server of the larger site does 0.78 as much. |
+| That site of 24 at 690,000/s | 3 | p50 34 ms, but **p99 350 to 740 ms** and waits of 3 s, while [subjects are loaded after a move](many-shards.md#waits-of-seconds-at-the-peak). |
+| An hour at 50,000/s, 12 servers | 1 | No failover, and memory flat at 450 MiB. The p99 began and ended at 19 ms. Compaction grew from 0.4 to 2.7% of a server's time, and had not levelled off. |
+
+The whole fleet is [120 servers and 3,000 tractors](../scenarios/fleet), with 40 ms between sites. It was last run on version 1. Each tractor was a process, and
+the drains had real power loss and a partition. Every promise held, and **every run missed both limits on p99**.
+
+| Run | Calm p99 (limit 10 ms) | Bystanders' p99 (20 ms) | Result |
+| --- | --- | --- | --- |
+| Storm, 50,000/s | 23 ms | 29 ms; 108 ms in its site | 4.8 million steps synced in 13 s, and none was rejected. Offline subjects answered in 35 ms. |
+| Drain, 50,000/s | 21 ms | 25 ms | 12 servers drained in 1.4 s, and no subject on a server waited over 0.6 s. |
+| Drain, 150,000/s | 27 ms | 31 ms | 1.5 s, and 0.6 s. |
+| Storm, 150,000/s; an earlier commit, and 2 cores a server in five sites | 53 ms | 74 ms; 217 ms in its site | 14.4 million synced in **94 s**, against 60, and none was rejected. That site alone took 26 s on a later commit. |

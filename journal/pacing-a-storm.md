@@ -48,6 +48,8 @@ The evidence is thin. They were chosen for a second reason too: a tractor that w
 
 ## What to do next
 
+[On separate machines](a-terminal-apart.md#what-broke-at-ten-times-the-load), stalls held credit under its schedule, and the mark was changed.
+
 1. The sync ran at 110,000 steps a second where the schedule asked for 145,000, so it meets 45 s with no margin. Trace the credit: the likely cause is that one slow flush cuts it by a quarter, and it then grows by one for each review.
 2. Find the flush that stalls all sites after the sync. Sealing the storm's history is the first suspect. The JSON report has the flushes of each second.
 3. Each step is written to three logs, whose segments are first zeroed, and to three tapes. That sets the floor, and slows every site that shares the disk.
