@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // ActionType is the handle of an action of the kind with state S. Its payload is an A.
@@ -156,6 +157,7 @@ func Destination(name string) OweOption {
 func (a *ActionType[S, A]) Owe(d *Decision, payload A, options ...OweOption) string {
 	data, _ := encodeOwn(d, a.schema, payload)
 	open := kind.Open{ID: d.in.NewID(), Promise: &tesselv1.Promise{Action: a.Name(), Version: a.schema.version, Data: data, OnBoard: a.onBoard, Repeat: a.repeat, StartsOffline: a.startsOffline}}
+	prefetch.Beyond(open.Promise)
 	open.Promise.ReportWithinMs = uint32(a.within.Milliseconds())
 	for _, option := range options {
 		d.check(option(open.Promise))
