@@ -105,6 +105,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 - [The commitment package](a-commitment-has-one-home.md): one home for the rules, and one table.
 - [Writing rows back](writing-rows-back.md): a trail of changes, and how readers find what is only in memory.
 - [New subjects](new-subjects.md): what the first step costs, and a look at messages and timers.
+- [Each interface beside version 6](each-interface.md): typed kinds, workers, HTTP, TLS and large states, and the gaps that showed.
 - [What a key costs](what-a-key-costs.md): a quiet profile beside a plain commitment, filters, one confirmer, and the HTTP call.
 - [A keyed commitment in two entries](keys-in-two-entries.md): releasing before the grant, and what proves that no call started.
 - [A cold host's pace](a-cold-hosts-pace.md): beginning at the limits that other hosts have learnt.

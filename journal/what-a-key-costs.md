@@ -44,6 +44,19 @@ I had guessed that small batches were a quarter of the cost, from a profile on t
 | A claim's names share a block, and its list is used again | |
 | A busy shard's generation grows to three times the size | A third of the files and write-backs, and nearly one level of merging fewer. A rebuilt server copies more live rows. |
 
+The changes were not timed one by one in whole runs, since each is worth less than the noise. These are each one's own part of two profiles by HTTP, on busy cores, in µs. The second build has others' work too, and decoding an entry, which nobody changed, fell from 3.1 to 2.6. So take a sixth off each gain.
+
+| | Before | After |
+| --- | --- | --- |
+| Granting, with the filter | 5.6 | 2.6 |
+| Asking and giving opinions | 4.0 | 1.6 |
+| Writing to links | 7.2 | 4.3 |
+| The claim in its outbox | 6.1 | 3.5 |
+| The row that lists it | 3.5 | 2.1 |
+| Reading a call's reply | 7.7 | 4.4 |
+
+Fetching the sealed keys' filters together was timed by `BenchmarkSealingKeys`: a claim took 1,591 and 2,735 ns before, and 1,499 and 2,246 after, on busy cores. Larger generations were not timed by themselves.
+
 ## The HTTP call
 
 A call cost 33 µs more than one in the process. 18 of them are the kernel's write and read, which on one machine include the target's end of the connection. 1.6 is the peek for a goodbye, and 1.4 the proof of delivery.
