@@ -92,7 +92,7 @@ func (a *applying) checkQuestionTimer(t *tesselv1.Timer) *tesselv1.Refusal {
 	if t.Name != name || t.When != nil {
 		return invalid("timer %q is not that of question %q", t.Name, q.Id)
 	}
-	return cmp.Or(checkQuestionID(q.Id), checkSubject(q.Subject))
+	return cmp.Or(checkQuestionID(q.Id), checkSubject(q.Subject), checkTrace(q.Trace))
 }
 
 // checkQuestionCause takes any cause, or nil.

@@ -57,6 +57,9 @@ func TestAStepAnswersOnlyWhatItTakesOrHasKeptOpenAndOnlyOnce(t *testing.T) {
 	r.refused(refusal.WrongState, r.taking(desk, keep("q", job), answer(job, "q")))
 	r.refused(refusal.WrongState, r.taking(desk, keep("q", desk)))
 	r.refused(refusal.Invalid, r.taking(desk, nil, &tesselv1.Message{To: job, Command: "do", Answer: answer(job, "q").Answer}))
+	forged := keep("q", job)
+	forged[0].Question.Trace = &tesselv1.Trace{Traceparent: "\r\nCookie: mine"}
+	r.refused(refusal.Invalid, r.taking(desk, forged))
 	r.ok(r.taking(desk, nil, answer(job, "q")))
 	r.ok(r.taking(desk, keep("later", job)))
 
