@@ -49,8 +49,8 @@ func BenchmarkExpiry(b *testing.B) {
 	}
 	s.atPeak(step, lasts(period/2))
 	s.atPeak(step, lasts(period/2)).report(b, "before")
+	began := time.Now()
 	during := s.atPeak(step, func() {
-		began := time.Now()
 		confirm(period)
 		var expired uint64
 		for ; expired < peakBacklog; time.Sleep(100 * time.Millisecond) {
@@ -62,7 +62,11 @@ func BenchmarkExpiry(b *testing.B) {
 		confirm(0)
 	})
 	during.report(b, "during")
-	s.atPeak(step, lasts(period/2)).report(b, "after")
+	// In the long run a site expires as much as it saves, so it rests until it has saved as much again.
+	rest := s.atPeak(step, lasts(peakBacklog*time.Second/peakRate-time.Since(began)))
+	rest.report(b, "after")
+	cycle := slices.Sorted(slices.Values(slices.Concat(during.waits, rest.waits)))
+	b.ReportMetric(cycle[len(cycle)*99/100].Seconds()*1e3, "cycle-p99-ms")
 }
 
 // phase is how a site served its load for a while.

@@ -183,3 +183,16 @@ func TestAnOperatorSeesWhatWouldGoAndCanStopIt(t *testing.T) {
 		require.Equal(t, "24 expired, 1 due", sums())
 	})
 }
+
+func TestACommitmentWhoseOpeningExpiresDuringItsCallShowsItsSettlement(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		s.found().confirm(period)
+		id := s.send(named(0), order{Job: "slow"}).Commitments[0]
+		s.await("its opening expires", func() bool { return s.begins(named(0)) != nil })
+		require.NotZero(t, s.head(named(0)).OwesCount)
+		s.await("it is settled", func() bool { return s.head(named(0)).OwesCount == 0 })
+		c, err := s.client.API().GetCommitment(t.Context(), &tesselv1.GetCommitmentRequest{Subject: named(0), Id: id})
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.CommitmentState_FULFILLED, c.State)
+	})
+}

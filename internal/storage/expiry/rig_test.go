@@ -129,6 +129,9 @@ func newSite(t *testing.T, servers int) *site {
 }
 
 func (s *site) crane(_ context.Context, call tessel.Call[order]) ([]byte, error) {
+	if call.Payload.Job == "slow" {
+		time.Sleep(settled)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if strings.HasPrefix(call.Payload.Job, "held") && !s.letGo {
