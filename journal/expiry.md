@@ -85,6 +85,13 @@ by following the chain back from the hash that the site gave, and the checker ne
 | A beginning has the state of the one before | Seed 40: it differs from a replay |
 | Replicas keep their files | Seed 49 |
 | Servers get half the period | `TestADayNoticesHistoryThatExpiresEarly`, for good |
+| The archive's sweep ignores backups | No day at first, since they read only the newest. Now seeds 265, 335 and 396. |
+| The wall clock alone decides | None of three days. `TestNothingExpiresEarly` |
+| A beginning's last ordinal is one short | None of four days. `TestAListingGoesOnFromABeginningInTheMiddleOfItsOpenings` |
+| A commitment folds though its opening has expired | Nothing at first. Now `TestACommitmentWhoseOpeningExpiresDuringItsCallShowsItsSettlement` |
+| An old spool's expired steps count as unsaved | None of three days. `TestAnOldSpoolIsToldWhichOfItsExpiredStepsWereSaved` is meant for it, and was not run against it. |
+
+After the mending, the 78 days with expiry among seeds 1 to 400 passed, and the 50 among 401 to 700. One in six days has it, and costs about 70% more for that.
 
 ## Bugs beside it
 
@@ -103,7 +110,15 @@ The race detector multiplies that by ten, so it now gets two seeds of the eight.
 
 ## Figures
 
-`BenchmarkExpiry` times it, and `TestHistoryExpiresOnDisksAndInAnObjectStoreUnderLoadAndFaults` is the long run.
+[Performance](../docs/reference/performance.md#expiry) has them, with their commands. With expiry off, no budget in `test/cost` rose.
+
+**The long run** passed: an hour with a period of 4 minutes, 356,980 entries and 32,394 commitments, under kills, wiped disks, freezes, whole-site kills and a failing store. Disks and archive were level from the first minutes.
+Every state matched the export, a key of the first minute was refused, two commitments stayed open throughout, a tractor came back, and the marker was in no file or object. The site was then restored from its oldest backup.
+That build did not yet seal from memory, so half an hour with a period of 2 minutes was run on one that did, and passed. The object store's own files were not searched.
+
+**Expiry goes six to eight times as fast as a terminal's peak**, for about 1.2 cores. Over a cycle the other steps' p99 was within its noise, in memory. While a span expires it is 1.5 to 3 times as high on a disk,
+and a site that confirms a large backlog has that until it has caught up. The slow steps bunch in the replays, and worst just after a floor, when replicas write a checkpoint and delete files.
+A rest between spans would only spread the same stalls, and a fixed one could let a busy site fall behind, so there is none. Find which part of that moment stalls saves.
 
 ## Every pair
 
@@ -138,5 +153,6 @@ Model that first. The lesser things:
 - Cards, and the rows of commitments that never fold, keep their payloads for good. So do rejected steps. `docs/personal-data.md` lists what stays.
 - The backups of a site that a restore replaced hold their segments until someone deletes them, since that site may still run.
 - An expired segment keeps its row in the shard's list: about 3 MB a day on disk at a terminal's peak, and three times that in memory.
+- The p99 while a span expires, as above.
 - A purge's merge has been timed only on a small live state.
 - No metric or alert says that expiry is held back. Only the status does.
