@@ -122,18 +122,23 @@ func TestAStopRepeatsThroughAFailoverUntilItsCommitmentIsSettled(t *testing.T) {
 		require.GreaterOrEqual(t, len(b.stops()), 120)
 		require.Less(t, len(s.journal(box)), 12, "few failures are worth a step")
 		require.Equal(t, "the brakes say so", s.commitment(box, id).Stop.GetReason())
+		s.reportOn(id, b.stops()[0], tesselv1.CommitmentState_OPEN)
+		require.Len(t, a.Breakers(), 1)
+		require.Equal(t, "its stop is unanswered: the brakes say so", a.Breakers()[0].Reason)
 
 		a.Close()
 		before := len(b.stops())
-		s.start("b", b.fit)
+		next := s.start("b", b.fit)
 		s.fence(a, false)
 		pass(time.Second)
 		require.Greater(t, len(b.stops()), before)
+		pass(time.Minute)
 
 		s.reportOn(id, b.stops()[0], tesselv1.CommitmentState_CANCELLED)
 		before = len(b.stops())
 		pass(time.Minute)
 		require.Len(t, b.stops(), before)
+		require.Empty(t, next.Breakers())
 	})
 }
 

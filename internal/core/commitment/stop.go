@@ -10,7 +10,7 @@ const RecordsStops = 7
 
 // mayBeAtWork is true in a doubt too: the call whose answer was lost may have been accepted. Work under a key that may be a rival's is left alone.
 func mayBeAtWork(c *tesselv1.Commitment) bool {
-	return (Accepted | InDoubt).Has(c) && c.ReportWithinMs > 0 && (c.Acceptance != nil || !c.AwaitingKey && !mayBeARivals(c))
+	return (Accepted | InDoubt).Has(c) && c.ReportWithinMs > 0 && c.Release != nil && (c.Acceptance != nil || !c.AwaitingKey && !mayBeARivals(c))
 }
 
 // StopDue reports whether a commitment's work is to be told to stop. c may be nil. A term that was missed bars a start, and stops nothing.

@@ -113,9 +113,11 @@ func (a *Subject) stopEnded(stop *calls.Stop) {
 	a.stopsUnderWay, a.tasksDue = a.stopsUnderWay-1, true
 	tries.underWay, tries.last, tries.count = nil, stop.Record, tries.count+1
 	tries.nextAt = a.uptime() + min(max(stopBackoff.After(tries.count), stop.RetryAfter), stopBackoff.Last)
-	if !commitment.Answered(stop.Record) && worthSaving(tries.count, stopsUnsaved) {
-		tries.unsaved = true
-		a.shard.Log.Warn("a stop is unanswered", "subject", a.ID, "commitment", c.Id, "tries", tries.count, "reason", stop.Record.Reason)
+	if commitment.Answered(stop.Record) {
+		a.shard.Executor.ForgetStop(c.Id)
+	} else {
+		tries.unsaved = tries.unsaved || worthSaving(tries.count, stopsUnsaved)
+		a.Kind.Actions[c.Promise.Action].CallPool.NoteUnansweredStop(c, stop.Record.Reason)
 	}
 }
 
@@ -153,6 +155,7 @@ func (a *Subject) awaitsFirstStop(c *tesselv1.Commitment) bool {
 }
 
 func (a *Subject) forgetStop(id string) {
+	a.shard.Executor.ForgetStop(id)
 	if stop := a.stops[id].underWay; stop != nil {
 		stop.Withdraw()
 		a.stopsUnderWay--

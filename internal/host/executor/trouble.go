@@ -50,8 +50,8 @@ type failures struct {
 }
 
 type failureKey struct {
-	commitment string
-	check      bool
+	commitment  string
+	check, stop bool
 }
 
 type failure struct {
@@ -66,7 +66,10 @@ func (f *failure) shown(now time.Duration) bool {
 }
 
 func (f *failures) note(d *destination, c *tesselv1.Commitment, result kind.Result, now time.Duration) {
-	key := failureKey{c.Id, d.pool.checks}
+	f.noteAs(failureKey{commitment: c.Id, check: d.pool.checks}, d, c, result, now)
+}
+
+func (f *failures) noteAs(key failureKey, d *destination, c *tesselv1.Commitment, result kind.Result, now time.Duration) {
 	if answered(result) {
 		f.forget(key)
 		return
@@ -110,7 +113,7 @@ func (f *failures) forget(keys ...failureKey) {
 
 // Forget is for a commitment that is settled.
 func (e *Executor) Forget(commitment string) {
-	e.failures.forget(failureKey{commitment, false}, failureKey{commitment, true})
+	e.failures.forget(failureKey{commitment: commitment}, failureKey{commitment: commitment, check: true})
 }
 
 // ForgetSubject is for one that has left the host.
