@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host"
@@ -320,5 +321,66 @@ func TestAStopOutlastsItsSubjectsStayInMemory(t *testing.T) {
 		b.answers(kind.Done)
 		pass(time.Minute)
 		require.True(t, commitment.Answered(s.commitment(box, id).Stop))
+	})
+}
+
+func TestAStopThatKeepsKillingItsHostIsSentAtGrowingGaps(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b, entered, died := s.brakes(), make(chan struct{}), make(chan struct{})
+		b.answer.Store(new(func() kind.Result { entered <- struct{}{}; <-died; return kind.Result{} }))
+		n, deaths := s.start("doomed", b.fit), 0
+		id := n.accepted(new(tesselv1.Promise))
+		n.callOff(id)
+		for end, over := time.After(40*time.Minute), false; !over; {
+			select {
+			case <-entered:
+				deaths++
+				require.Less(t, deaths, 20, "it is still killed")
+				s.crash(n)
+				died <- struct{}{}
+				n = s.start("doomed", b.fit)
+			case <-end:
+				over = true
+			}
+		}
+		require.Equal(t, 1+limits.Trials+2, deaths)
+		n.save(box, script{Note: "the subject goes on"})
+		s.crash(n)
+		b.answers(kind.Done)
+		s.start("mended", b.fit, func(c *host.Config) { c.Build = "mended" })
+		pass(time.Minute)
+		require.True(t, commitment.Answered(s.commitment(box, id).Stop))
+	})
+}
+
+func TestAStopGoesOnBesideParkedAndHungHandlers(t *testing.T) {
+	for name, trouble := range map[string]script{"parked": {Panic: true}, "hung": {Sleep: 5 * time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				b := s.brakes()
+				a := s.start("a", b.fit)
+				id := a.accepted(new(tesselv1.Promise))
+				s.post(queued("q", trouble, time.Hour))
+				s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Cancel{Cancel: &tesselv1.CancelWish{Commitment: id}}})
+				pass(2 * time.Minute)
+				require.Len(t, b.stops(), 1)
+				require.NotEmpty(t, s.describe(box).Parked)
+				pass(time.Hour) // The handlers that were given up must end.
+			})
+		})
+	}
+}
+
+func TestASubjectRetiresWhileItsStopIsUnderWay(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b := s.brakes()
+		b.deaf.shut()
+		a := s.start("a", b.fit)
+		id := a.accepted(&tesselv1.Promise{Destination: "deaf", Data: script{Retire: true}.data()})
+		a.callOff(id)
+		s.reportOn(id, b.stops()[0], tesselv1.CommitmentState_CANCELLED)
+		pass(time.Minute)
+		require.NotNil(t, s.describe(box).Retired)
+		require.Len(t, b.stops(), 1)
 	})
 }
