@@ -52,8 +52,7 @@ Labels and due times took none of the freight example's timers away. Each of tho
 ## What to do first
 
 1. [A due time](cost-of-a-due-time.md) still costs a step six rows of indexes.
-2. Have the seeded days discard messages and rule `not-started`. They only set labels so far.
-3. A settled commitment with a chosen key cannot be found by its id without its subject, and settled work has no index by destination.
+2. Settled work has no index by destination, and stuck work none at all, so the console reads all that is unsettled to find the worst.
 
 ## Every pair
 

@@ -46,6 +46,12 @@ A retired subject had no record of who discarded its items. It now keeps each wi
 A notice as a parcel in the receiver's outbox would have been ordered and durable for free. But it would take room there, be sent again from journals that do not have it, and page someone if the sender's site is not in the receiver's config.
 So the receiver's shard keeps a row, and its leader tells the sender's shard once a second. That keeps the latest eight by position, so repeats and order do not matter. It keeps no count, which a repeat after a failover would spoil. The metric counts at the receiver.
 
+## Under faults
+
+The seeded days' extra `mending` has a kind whose calls are lost, whose messages go to a mistyped site, and whose notes are poisoned. An operator rules and discards all day, and closes a key at the crane before ruling that it never started.
+Each job must be done once, and the journals must have each discard once. 41 such days found no fault. With the record of a discard left out of its entry, the three days that I looked at all failed.
+It ends before a day's restore or abandonment, and its subjects are on no tractor.
+
 ## Every pair
 
 | Beside | Test, or why none applies |

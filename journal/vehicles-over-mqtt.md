@@ -56,7 +56,31 @@ Parsing and judging run on one goroutine, at about 30 µs a state, so I estimate
 | A tractor, a full inbox | A report that is `pending` is kept, and one that is refused for now is repeated while the vehicle waits. Only the second is tested, by `TestAnEndIsKeptUntilTheSiteHasIt`. |
 | A restore, an abandonment | Not run. Tessel makes no call for an echo, so nothing is sent twice, but one whose release was lost needs a ruling. |
 
+## Cancels
+
+A [stop](stops.md) reaches the gateway on a path of its own, and becomes `cancelOrder`.
+
+- **The gateway answers only once a state shows the cancel.** Answering at once would be quicker, but it has no disk, and a restart would lose the cancel. So Tessel's repeats are its memory.
+- **It never refuses a stop.** A `FAILED` cancel may be a repeat, or a passing mode, and a refusal would end the tries for good.
+- **In version 2 a cancel stops whatever order the vehicle has.** One goes only while a fresh state shows this order at work. If the order ends first, the next could overtake the cancel, since they have different topics.
+  So the next waits until a state shows the cancel, or a `stateRequest` that went behind it. I first thought of holding the order's end back from Tessel, which would outlast a restart, but a vehicle that then fell silent would be in doubt with its end known.
+  What is left: a gateway that dies between that report and the echo leaves no trace of the cancel. The order then needs a broker that reorders two topics for as long as a restart takes.
+- **An order that is cancelled before its first node shows the last order's node,** which proved nothing. A finished cancel now makes it ended short. The cancel's id has the order's, so a new gateway knows it too.
+- **My first message had the cancel and a `stateRequest` together,** for a sure echo. All ten vehicles of vda-5050-lib crashed on it, since the library removes a finished action from the list that it is walking. The tests in memory had passed.
+
+The run under faults now has orders that would drive for hours unless they are cancelled, and others that are cancelled at about their end. Each vehicle writes down which order a cancel struck.
+With the flags above:
+
+| | `-seed 2` | `-seed 3` |
+| --- | --- | --- |
+| Faults | 123 | 116 |
+| Orders | 1,515 | 1,732 |
+| Struck by a `cancelOrder` | 213 | 235 |
+| Doubts that needed a ruling: never driven, driven in part, finished and forgotten | 35, 17, 5 | 80, 10, 10 |
+
+No cancel struck an order that was wanted, none was driven twice or settled falsely, and every message fitted the schemas. The machine's load was over 100.
+One more run of the benchmark read 8,059 states a second on 0.74 cores.
+
 ## Next
 
-Cancels. A stop should name its release, as a report does, and reach the gateway on a path of its own. Send `cancelOrder` only while a fresh state shows that order at work, since in version 2 it names none and would stop the next.
-Keep the vehicle's next order waiting until the cancel's action has ended, or it can overtake that. `Watch.See` already tells the cancelled order from a finished one.
+The demo shows no cancel. Order updates and horizons are still missing, so the gateway cannot keep vehicles out of each other's way.

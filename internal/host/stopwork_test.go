@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -381,6 +382,25 @@ func TestASubjectRetiresWhileItsStopIsUnderWay(t *testing.T) {
 		s.reportOn(id, b.stops()[0], tesselv1.CommitmentState_CANCELLED)
 		pass(time.Minute)
 		require.NotNil(t, s.describe(box).Retired)
+		require.Len(t, b.stops(), 1)
+	})
+}
+
+func TestACancelStopsWorkThoughItsSubjectsInboxIsFull(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		b := s.brakes()
+		a := s.start("a", b.fit)
+		id := a.accepted(new(tesselv1.Promise))
+		a.queries.shut()
+		var refused *tesselv1.Refusal
+		for i := 0; refused == nil; i++ {
+			item := queued(fmt.Sprint("q", i), script{Bulk: strings.Repeat("x", 500_000)}, time.Hour)
+			refused = s.apply(&pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: box, Item: item}}})[0].Refusal
+		}
+		require.True(t, refusal.Is(refused, refusal.InboxFull), refused)
+		s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Cancel{Cancel: &tesselv1.CancelWish{Commitment: id}}})
+		a.queries.open()
+		pass(time.Second)
 		require.Len(t, b.stops(), 1)
 	})
 }
