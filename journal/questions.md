@@ -74,6 +74,8 @@ Each was run on three seeded days.
 | A late reply is dropped | The checker: a reply reached no handler | 3 |
 | A retired subject drops a reply | The errand's judge | Both that retire any |
 
+A fresh day then said that a timer had fired early. It was the checker's fault. Three servers' clocks were ahead, which excuses that, but it looked for the timer's step among its own subject's, and that of a later answer is the asker's.
+
 ## The freight example
 
 Its job, tractor and crane went from 503 lines to 468, though the crane gained a stop. The offer's timer, its reply command and the flag for lateness went. So did a timer for a tractor that is silent before it has answered, since a short timeout is safe once late answers are heard.

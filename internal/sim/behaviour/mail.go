@@ -10,7 +10,7 @@ import (
 )
 
 // mailBytes is the size of a message's data, and of a timer's.
-const mailBytes = record.TagBytes + 8
+const mailBytes = record.MailBytes
 
 // mail is a step's messages and timer, as its command carries them.
 type mail struct {

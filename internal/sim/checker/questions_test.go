@@ -1,6 +1,7 @@
 package checker_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -94,5 +95,18 @@ func TestAReplyMayComeInTimeOrLateOrReturn(t *testing.T) {
 		r := newRun(t)
 		asking(play)(r)
 		require.Empty(t, r.check().Broken())
+	}
+}
+
+func TestTheTimerOfALaterAnswerIsExcusedByTheSameClocksAsAnyOther(t *testing.T) {
+	for _, wrong := range [][]string{{"server1"}, {"server1", "server2"}} {
+		r := newRun(t)
+		r.expecting("load: [{to: subjects, rate: 0.00001}]")
+		r.fault("clock", sec, 9*sec).Targets = wrong
+		data := binary.LittleEndian.AppendUint64(record.AppendPayload(nil, record.StepID{Subject: crate}, 0, record.MailBytes), uint64(at(2*sec)))
+		name := record.AnswerTimer(data)
+		r.append(box, &v1.Entry{Timers: []*v1.Timer{{Name: name, Data: data, Due: timestamppb.New(time.Unix(0, int64(at(5*sec))))}}})
+		r.caused(box, &v1.Cause{Timer: name}, record.Firing{Data: data, At: at(3 * sec)}.Marshal())
+		require.Len(t, r.check().Broken(), 2-len(wrong))
 	}
 }

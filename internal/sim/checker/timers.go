@@ -20,6 +20,8 @@ type timer struct {
 	setAt, content uint64
 	step           record.StepID
 	due            record.Time
+	// askedAt is when that step was meant for, if it is another subject's question that the timer is to answer.
+	askedAt record.Time
 }
 
 func (c *checker) timerFact(name string, t timer) Fact {
@@ -37,7 +39,7 @@ func (s *subject) foldTimers(e *tesselv1.Entry) {
 			j.timers = map[string]timer{}
 		}
 		step, _ := record.Tag(set.Data)
-		j.timers[strings.Clone(set.Name)] = timer{e.Position, xxhash.Sum64(set.Data), step, record.TimeOf(set.Due.AsTime())}
+		j.timers[strings.Clone(set.Name)] = timer{e.Position, xxhash.Sum64(set.Data), step, record.TimeOf(set.Due.AsTime()), record.AskedAt(set.Name, set.Data)}
 	}
 }
 
@@ -55,21 +57,28 @@ func (s *subject) checkFiring(e *tesselv1.Entry, event []byte) {
 	if early <= 0 {
 		return
 	}
-	if s.clocksOff(t.step, firing.At, false) <= 1 {
+	if s.clocksOff(t.step, firing.At, false) <= 1 && (t.askedAt == 0 || s.clocksOffSince(t.askedAt, firing.At, false) <= 1) {
 		s.broke(Timers, "a timer fired early", fact(), c.timerFact(name, t))
 	}
 }
 
 // clocksOff counts the servers whose clocks a fault had put forward, or either way, between a step and a later time.
 func (s *subject) clocksOff(step record.StepID, until record.Time, eitherWay bool) int {
-	c, st := s.checker, s.sent(step)
-	if c.plan == nil || st == nil {
+	if st := s.sent(step); st != nil {
+		return s.clocksOffSince(st.meant, until, eitherWay)
+	}
+	return 0
+}
+
+func (s *subject) clocksOffSince(since, until record.Time, eitherWay bool) int {
+	c := s.checker
+	if c.plan == nil {
 		return 0
 	}
 	var servers []string
 	for _, f := range c.faults {
 		back := int(f.Hit) < len(c.plan.Hits) && c.plan.Hits[f.Hit].Fault.By < 0
-		if f.Verb == string(scenario.Clock) && (eitherWay || !back) && f.At.Add(-c.Skew) <= until && st.meant <= f.until.Add(clockMemory+c.Skew) {
+		if f.Verb == string(scenario.Clock) && (eitherWay || !back) && f.At.Add(-c.Skew) <= until && since <= f.until.Add(clockMemory+c.Skew) {
 			servers = append(servers, f.Targets...)
 		}
 	}

@@ -1,8 +1,10 @@
 package record
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -19,4 +21,19 @@ func Heard(question, reply []byte, refusalCode string) []byte {
 }
 
 // AnswerTimer names the timer by which a subject answers later.
-func AnswerTimer(question []byte) string { return fmt.Sprintf("answer-%x", xxhash.Sum64(question)) }
+func AnswerTimer(question []byte) string {
+	return fmt.Sprintf("%s%x", answerTimer, xxhash.Sum64(question))
+}
+
+const answerTimer = "answer-"
+
+// MailBytes is the size of a message's data. A question's has that, and then the Time that its step was meant for.
+const MailBytes = TagBytes + 8
+
+// AskedAt returns that time from the data of such a timer, which begins with the question's. It is 0 for any other timer.
+func AskedAt(timer string, data []byte) Time {
+	if !strings.HasPrefix(timer, answerTimer) || len(data) < MailBytes+8 {
+		return 0
+	}
+	return Time(binary.LittleEndian.Uint64(data[MailBytes:]))
+}
