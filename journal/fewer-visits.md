@@ -35,7 +35,7 @@ The machine's host starved the first run, and the second was slow, at 31,000 and
 | That worker rests for an eighth of a save, so that its batches are larger | +2.6; −2.5 | −3.9; +5.5 | No |
 | Both, beyond their sum | −8.6; +7.4 | +6.3; −8.5 | |
 | The Go client rests for a sixteenth of a request's wait | +0.8; −2.5 | −5.5; +4.0 | No |
-| Two more of Go's processors than cores | +4.2; +3.8 | +4.5; +1.1 | While the cores are 65% full |
+| Two more of Go's processors than cores | +4.2; +3.8 | +4.5; +1.1 | While four or more cores are 65% full |
 | The allocator's next place is fetched ahead, for four records | +3.4; −3.1 | +1.5; −3.2 | Yes |
 | Followers apply after 1 MiB, in place of 32 KiB, or 40 ms as before | +2.2; −1.9 | +2.0; −2.5 | At 256 KiB, which 40 ms do not reach |
 | States are measured after 64 KiB of entries, in place of 2, while 64 in a row of their kind have kept their size | +1.4; −0.6 | +4.2; −5.0 | Yes |
@@ -62,7 +62,7 @@ Whole runs of 5 s in turn, with those, both rests and the rows on results, state
 | With spare processors too | 150, 148, 163, 165, 158, 144 | 155 | 65 |
 | With lazier followers in their place | 150, 151, 157, 169, 135, 153 | 152 | 62 |
 
-The build that was kept has not been timed as a whole here. [The main figures](../docs/reference/performance.md#main-figures) have the latest.
+The build that was kept has not been timed as a whole on a quiet machine here. [The main figures](../docs/reference/performance.md#main-figures) have the latest.
 
 ## Wrong guesses
 
@@ -81,6 +81,17 @@ Counting it as a helper would have been simpler, but a performer that hangs once
 
 Go polls sockets, and so the log's flushes, only when a processor has nothing to do. With two spares an entry took 6.8 ms from its round to its applier, in place of 7.6: means of one server in six runs each.
 The checks for overload count goroutines that wait for a core, so they now add those that run beyond the cores. A quota or a chosen `GOMAXPROCS` gets no spares.
+
+**On two cores they seem to do harm**, so those get none. These are thousands a second, with 20,000 subjects, 2,048 in flight and a disk in memory, in turn on a busy machine. Three cores were not tried by themselves.
+
+| | First series | Second series |
+| --- | --- | --- |
+| Version 6 | 96, 87, 82 | |
+| Before these changes, and before sealing from memory | 106, 97, 70 | 86, 90, 91 |
+| After, with spares | 98, 89, 70 | 46, 81, 83, 103 |
+| After, with none | | 71, 100, 105, 69 |
+
+So in that small setting the whole change shows no clear gain either. What spares do to a failover at the peak was not measured.
 
 ## Beside other features
 

@@ -77,7 +77,7 @@ func awaitQuiet(ctx context.Context, stay time.Duration, most int, restore func(
 			return true
 		}
 		if time.Since(lately.began) >= spareStay {
-			if lately.cores() >= takeAbove*float64(most) && maySpare(most) {
+			if most >= leastCores && lately.cores() >= takeAbove*float64(most) && maySpare(most) {
 				useSpares(ctx, most, restore)
 			}
 			lately = startMeter()

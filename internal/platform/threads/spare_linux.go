@@ -14,6 +14,8 @@ import (
 // With spare processors one is mostly free to wait in the kernel, which runs it as soon as it wakes. See journal/fewer-visits.md.
 const (
 	spareProcs = 2
+	// On fewer cores than leastCores, the threads' own switching costs more than they gain.
+	leastCores = 4
 	// A process takes them once it has used takeAbove of its cores for spareStay, and gives them up after such a time under dropBelow.
 	takeAbove, dropBelow = 0.65, 0.5
 	spareStay            = 250 * time.Millisecond
