@@ -91,7 +91,7 @@ by following the chain back from the hash that the site gave, and the checker ne
 | A commitment folds though its opening has expired | Nothing at first. Now `TestACommitmentWhoseOpeningExpiresDuringItsCallShowsItsSettlement` |
 | An old spool's expired steps count as unsaved | None of three days. `TestAnOldSpoolIsToldWhichOfItsExpiredStepsWereSaved` is meant for it, and was not run against it. |
 
-After the mending, the 78 days with expiry among seeds 1 to 400 passed, and the 50 among 401 to 700. One in six days has it, and costs about 70% more for that.
+After the mending, the 78 days with expiry among seeds 1 to 400 passed, and the 99 among 401 to 1,000. One in six days has it, and costs about 70% more for that.
 
 ## Bugs beside it
 
