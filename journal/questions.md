@@ -101,6 +101,7 @@ Its entries, rows, flushes, rounds and bytes were the same.
 
 The guide's application was given 10,500 jobs at once, on real processes. Its dispatcher kept 10,000 open and refused 500. With 200 tractors it emptied the queue in 7 s, through a kill of its worker.
 It then had 156 free, and 44 lifts were in doubt, so no tractor was lost or lent twice.
+That run had no stale questions. The dispatcher first refused all of those in one step, and by their size 10,000 would not fit in an entry. It now stops at a hundred.
 
 ## What to do first
 
