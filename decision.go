@@ -65,7 +65,7 @@ func (d *Decision) Retire() { d.out.Retire = true }
 
 func (d *Decision) setTimer(timer *tesselv1.Timer) {
 	if d.check(subject.CheckName("a timer's name", timer.Name)) {
-		d.out.SetTimer(timer)
+		d.check(d.out.SetTimer(timer))
 	}
 }
 

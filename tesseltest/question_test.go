@@ -33,7 +33,7 @@ type bureau struct {
 	kind    *tessel.Kind[clerk]
 	consult *tessel.CommandType[string, string]
 	inquire *tessel.CommandType[inquiry, tessel.None]
-	// grant answers all that wait. It refuses them for "no".
+	// grant answers all that wait. It refuses them for "no", or for "refuse as CODE".
 	grant *tessel.CommandType[string, tessel.None]
 	// failing has the prefixes of the notes whose handlers panic.
 	failing []string
@@ -81,7 +81,9 @@ func inBureau(t *testing.T, hearsLate bool, test func(*testing.T, *bureau)) {
 	})
 	o.grant = tessel.Command(o.kind, "grant", func(d *tessel.Decision, c clerk, what string) error {
 		for _, q := range c.Waiting {
-			if what == "no" {
+			if code, ok := strings.CutPrefix(what, "refuse as "); ok {
+				o.consult.Refuse(d, q, code, "as asked")
+			} else if what == "no" {
 				o.consult.Refuse(d, q, "none_left", "all are out")
 			} else {
 				o.consult.Answer(d, q, what)
@@ -276,6 +278,32 @@ func TestMistakesWithQuestionsFailTheirDecisions(t *testing.T) {
 			_, _, err := ask.Send(t.Context(), site, "test/stranger/a", within)
 			require.ErrorContains(t, err, want)
 		}
+	})
+}
+
+func TestATimerCannotReplaceAQuestionInTheStepThatAsksIt(t *testing.T) {
+	askers := tessel.Define[int]("asker")
+	ping := tessel.Command(askers, "ping", func(*tessel.Decision, int, tessel.None) error { return nil })
+	tessel.OnAnswer(askers, ping, func(*tessel.Decision, int, tessel.Answer[tessel.None, tessel.None]) {})
+	ask := tessel.Command(askers, "ask", func(d *tessel.Decision, _ int, _ tessel.None) error {
+		ping.Schedule(d, ping.Ask(d, "test/asker/b", tessel.None{}, time.Minute), d.Now().Add(time.Second), tessel.None{})
+		return nil
+	})
+	tesseltest.Run(t, []tesseltest.Kind{askers}, func(t *testing.T, site *tesseltest.Site) {
+		_, _, err := ask.Send(t.Context(), site, "test/asker/a", tessel.None{})
+		require.ErrorContains(t, err, "is the name of an open question")
+	})
+}
+
+func TestALaterRefusalCannotPassForTheRuntimes(t *testing.T) {
+	inBureau(t, false, func(t *testing.T, o *bureau) {
+		o.ask(ann, bob, "later")
+		for _, code := range []string{"retired", "overloaded"} {
+			_, _, err := o.grant.Send(t.Context(), o.Site, bob, "refuse as "+code)
+			require.ErrorContains(t, err, "may not use the runtime's code")
+		}
+		tesseltest.Send(o.Site, o.grant, bob, "refuse as busy")
+		require.Equal(t, []string{"heard later: busy"}, o.notes(ann))
 	})
 }
 

@@ -117,7 +117,9 @@ func (k *childKind) read(got *answer, in *input, out *kind.Output) error {
 			}
 			set.When = &tesselv1.TractorPresence{Subject: t.When.Subject, Silent: t.When.Silent}
 		}
-		out.SetTimer(set)
+		if err := out.SetTimer(set); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -2,7 +2,7 @@ package decide
 
 import (
 	"cmp"
-	"fmt"
+	"errors"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -117,7 +117,7 @@ func (d *Draft) checkQuestionTimers(timers []*tesselv1.Timer) error {
 	}
 	for _, timer := range timers {
 		if q := d.view.timers[timer.GetName()].GetTimer().GetQuestion(); q != nil && (q.Unanswered || timer.Due != nil) {
-			return fmt.Errorf("%q is the name of an open question, and not of a timer", timer.Name)
+			return kind.NamesAQuestion(timer.Name)
 		}
 	}
 	return nil
@@ -139,6 +139,10 @@ func (d *Draft) checkQuestionRoom(open amount) *tesselv1.Refusal {
 // checkAnswer is for a message that is one.
 func checkAnswer(answer *tesselv1.Answer) (err error) {
 	if answer.Refusal != nil {
+		given := refusal.New(refusal.Code(answer.Refusal.Code), "%s", answer.Refusal.Reason) // This says whether the code is retryable.
+		if final := kind.FinalRefusal(given); final != given {
+			return errors.New(final.Reason)
+		}
 		err = subject.CheckName("a refusal's code", answer.Refusal.Code)
 	}
 	return cmp.Or(err, subject.CheckName("command", answer.Command))
