@@ -15,7 +15,7 @@ func TestFarTooManyTimersReachTheHost(t *testing.T) {
 	const count = 1_000_000
 	out := kind.Output{Timers: []*tesselv1.Timer{{Name: "0", Command: "replaced"}}}
 	for i := range count {
-		out.SetTimer(&tesselv1.Timer{Name: strconv.Itoa(i)})
+		require.NoError(t, out.SetTimer(&tesselv1.Timer{Name: strconv.Itoa(i)}))
 	}
 	require.Len(t, out.Timers, count)
 	require.Empty(t, out.Timers[0].Command)
