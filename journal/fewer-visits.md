@@ -87,11 +87,14 @@ The checks for overload count goroutines that wait for a core, so they now add t
 | | First series | Second series |
 | --- | --- | --- |
 | Version 6 | 96, 87, 82 | |
-| Before these changes, and before sealing from memory | 106, 97, 70 | 86, 90, 91 |
+| Before these changes, and before sealing from memory | 106, 97, 70 | 86, 90, 91; later 109, 115, 97, 97 |
 | After, with spares | 98, 89, 70 | 46, 81, 83, 103 |
-| After, with none | | 71, 100, 105, 69 |
+| After, with none | | 71, 100, 105, 69; later 106, 100, 95, 85 |
 
-So in that small setting the whole change shows no clear gain either. What spares do to a failover at the peak was not measured.
+What spares do to a failover at the peak was not measured.
+
+**In those runs of 4 s the new build is about 7% slower, even with no spares.** One profile of each says why. The old one had put its sealing off, and spent 2.5 µs on storage. The new one seals as it goes, for 8.4, and faults in more pages, for 4.7 beside 2.9.
+The host and the gateway fell from 19.7 µs to 16.4 in the same profiles, and applying from 17.4 to 15.7. So compare the two only by runs that are long enough for both to seal.
 
 ## Beside other features
 

@@ -70,7 +70,7 @@ This is before [fewer visits](fewer-visits.md), and before entries were sealed f
 | Page faults | 0.5 | |
 | Standbys, which stop at this rate, and weighing | 0.3 | None |
 
-With fewer visits, the host and the gateway went from 1.3 or 1.4 times applying to between 1.0 and 1.1, in two and three profiles of a busy machine.
+With fewer visits, the host and the gateway went from between 1.1 and 1.4 times applying to between 1.0 and 1.2, in three and five profiles of a busy machine.
 
 **What stands in the way** of 25 µs:
 
