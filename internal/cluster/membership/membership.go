@@ -34,11 +34,12 @@ type Config struct {
 
 // Roster keeps the current View, and tells the site about this process.
 type Roster struct {
-	cfg     Config
-	view    atomic.Pointer[View]
-	changes syncx.Signal
-	calls   rollCalls
-	leads   newLeads
+	cfg         Config
+	view        atomic.Pointer[View]
+	changes     syncx.Signal
+	calls       rollCalls
+	leads       newLeads
+	candidacies candidacies
 
 	mu  sync.Mutex
 	own *pb.Presence
@@ -116,6 +117,7 @@ func (r *Roster) announce(change func(*pb.Presence)) {
 	if own.SiteId != 0 {
 		view.Routes.SiteId, view.Routes.Era, view.Routes.AbandonedUnixMs = own.SiteId, own.Era+1, view.recovered.unixMS
 	}
+	r.claimEarly(view)
 	if proto.Equal(view.Routes, old.Routes) {
 		view.Routes = old.Routes
 	}
