@@ -34,12 +34,11 @@ type Config struct {
 
 // Roster keeps the current View, and tells the site about this process.
 type Roster struct {
-	cfg         Config
-	view        atomic.Pointer[View]
-	changes     syncx.Signal
-	calls       rollCalls
-	leads       newLeads
-	candidacies candidacies
+	cfg     Config
+	view    atomic.Pointer[View]
+	changes syncx.Signal
+	calls   rollCalls
+	leads   newLeads
 
 	mu  sync.Mutex
 	own *pb.Presence
@@ -117,7 +116,6 @@ func (r *Roster) announce(change func(*pb.Presence)) {
 	if own.SiteId != 0 {
 		view.Routes.SiteId, view.Routes.Era, view.Routes.AbandonedUnixMs = own.SiteId, own.Era+1, view.recovered.unixMS
 	}
-	r.claimEarly(view)
 	if proto.Equal(view.Routes, old.Routes) {
 		view.Routes = old.Routes
 	}

@@ -73,7 +73,6 @@ type View struct {
 	// suspicions counts the servers that suspect each host.
 	suspicions map[string]int
 	lost       []loss
-	expected   []uint32
 	recovered  recovered
 
 	mixedKinds func() map[string]bool

@@ -162,8 +162,6 @@ type Config struct {
 	Removed func(NodeID) bool
 	// Far, if set, says that a server should lead only if no other can. It must be cheap.
 	Far func(NodeID) bool
-	// Candidate, if set, hears that a quorum is willing to elect this server in place of a suspect. It must not block.
-	Candidate func(GroupID)
 	// Heir, if set, names the voter that should campaign first if a group's leader fails, or gives zero. Voters that disagree lose a turn.
 	Heir func(GroupID) NodeID
 	// Hung, if set, says that another server is heard, but can answer nothing since its disk hangs. It must be cheap.

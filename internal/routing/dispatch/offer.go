@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -33,40 +32,12 @@ type offer struct {
 // accept takes requests for the desk's shard.
 func (d *desk) accept(requests []*tesselv1.SendRequest, indexes []int, replyTo reply.Receiver) {
 	o := &offer{desk: d, requests: requests[:0], indexes: indexes[:0], replyTo: replyTo, arrived: time.Duration(d.patrolled.Load()), enteredUnixMS: d.Clock.Now().UnixMilli()}
-	d.mu.Lock()
-	if !d.closed && (len(d.early) > 0 || d.Roster.View().Expects(d.shard)) {
-		d.early = append(d.early, earlyOffer{o, requests, indexes})
-		d.mu.Unlock()
-		return
-	}
-	d.admitAndUnlock(o, requests, indexes)
-}
-
-// earlyOffer came while this server was being elected.
-type earlyOffer struct {
-	*offer
-	all     []*tesselv1.SendRequest
-	indexes []int
-}
-
-// admitEarly runs once the election has ended either way. An offer stays listed until the host has it, so that none overtakes it.
-func (d *desk) admitEarly() {
-	d.mu.Lock()
-	for len(d.early) > 0 && (d.closed || !d.Roster.View().Expects(d.shard)) {
-		first := d.early[0]
-		d.admitAndUnlock(first.offer, first.all, first.indexes)
-		d.mu.Lock()
-		d.early = slices.Delete(d.early, 0, 1)
-	}
-	d.mu.Unlock()
-}
-
-func (d *desk) admitAndUnlock(o *offer, requests []*tesselv1.SendRequest, indexes []int) {
 	var legs []leg
+	d.mu.Lock()
 	if d.closed {
 		d.mu.Unlock()
 		for _, index := range indexes {
-			reply.To(o.replyTo, index)(refusal.Receipt(errClosed))
+			reply.To(replyTo, index)(refusal.Receipt(errClosed))
 		}
 		return
 	}
