@@ -2,6 +2,7 @@ package tessel
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"reflect"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -13,8 +14,9 @@ import (
 const (
 	// A print that costs up to cheapPrint is taken around every handler.
 	cheapPrint = 48
-	// After costlyPrints of any other, a state has paid for a twin.
-	costlyPrints = 16
+	// After costlyPrints of any other, less up to printsSpread, a state has paid for a twin. A failover loads
+	// hundreds at once, which must not all make theirs together. See journal/a-failover-after-another.md.
+	costlyPrints, printsSpread = 192, 128
 )
 
 // tamperGuard keeps one state's handlers out of its snapshots.
@@ -41,6 +43,9 @@ func (s *state[S]) watch(d *Decision) error {
 	}
 	before := k.printer.Of(&s.value)
 	if before.Cost > cheapPrint && !k.tampers.Load() {
+		if g.costly == 0 {
+			g.costly = rand.N[uint8](printsSpread)
+		}
 		g.costly++
 	}
 	defer func() {

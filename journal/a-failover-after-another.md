@@ -39,12 +39,43 @@ The last build inherits its patience, so its first three faults still met a new 
 - **Heirs.** A server that has just returned leads nothing for 10 s, and still won only half of the next victim's shards. So each victim led 16, and a survivor then led 16 on four cores.
   The worst waits came hundreds of ms later, in that server's collections. Now both survivors lead 12. Voters that disagree on the heir lose 50 ms, which takes a change of leaders in the 100 ms before the fault.
 
+## Resent requests came in instalments
+
+An heir that led nothing has an idle link and a small [crowd](a-starved-site.md). So its client sent 67 KB and waited to hear that they had arrived, which it heard only with the first receipts, and the server took 256 requests at a time.
+In one trace the second half came 8 ms after the first. For 250 ms after it gains a shard, a server now takes 1,024 for each core, and says at once what has arrived.
+
+| Seven freezes each, on a third machine whose host withheld cores | From the suspicion to the last answer: the median, and the last three faults, ms |
+| --- | --- |
+| Heirs | 49; 46, 41, 34 |
+| And one instalment | 34; 49, 34, 27 |
+| And clients resend to a candidate | 48; 57, 26, 63 |
+
+The first run met the most withheld cores, so **the second's gain is not shown.**
+
 ## What did not help
+
+**Resending to a candidate.** The client knew its new leader 2 ms after the suspicion, and not 9. But the fence's round already hides a resend, and the first steps came no sooner.
+It is the commit "Have clients resend to a candidate while it is being elected", which was reverted.
 
 **A second timer for heartbeats.** All calm gaps of over 12 ms came in collections. Go's idle processors then mark, and poll the network but not timers. On a busy machine a timer was over 6 ms late 13 times in collections, by up to 17 ms, and a `timerfd` 6 times, by up to 8.
 But on a quiet one, 57 s had one gap of 15 ms with the second timer and none without. It is in the commit "Elect the survivor that leads the fewest, and keep heartbeats on time in a collection".
 
 **Closing a killed server's sockets sooner.** A thread with a table of files of its own would close them before the memory is freed. Go's runtime needs its own files on every thread, so this was not built. It would save 15 ms.
+
+## Beside version 6
+
+Two sites side by side on that third machine, one run each, with the build that resends to a candidate. Each figure is a fault's longest wait, in ms.
+
+| | Version 6 | Now |
+| --- | --- | --- |
+| Freezes, with 100,000 open commitments | 141, 149, 168, 494 | 103, 169, 203, 151 |
+| Kills, with a cold page cache | 84, 127, 90, 120, 165 | 65, 68, 165, 69, 136 |
+| A freeze with TLS, twice | 84, 86 | 68, 62 |
+| Freezes, with 1,200 states of 1 MiB | 466, 481, 425, 81 | **3,475, 1,254, 6,722, 3,652** |
+
+The last was not the takeover, which took 40 to 73 ms in a run of half the size. Each large state [made its twin](bugs/a-handler-that-changed-its-state-corrupted-snapshots.md) after 16 steps, by encoding and decoding itself, so all did within seconds of their loads.
+That was 36% of the CPU, and the prints that it saves were 3%. A twin now comes after 64 to 192 steps, at random. That smaller run, on a busy machine, then gave 62, 42 and 38 ms, where it had given 206, 73 and 210. The full size was not run again.
+A deep copy would be far cheaper, but would part references that the state shares.
 
 ## Needless failovers
 
@@ -55,3 +86,12 @@ But on a quiet one, 57 s had one gap of 15 ms with the second timer and none wit
 
 That is far too short to show two an hour. **It also says that 15 ms will seldom last:** one such gap makes a process wait 30 ms for the next ten minutes, and there was one in two minutes.
 A benchmark with a fault every 5 s has few calm moments, so on such machines a first failure after a long calm takes about 15 ms more than the figures above.
+
+## What to do next
+
+After the suspicion come about 28 ms, where five flushes and six round trips need 5: 4 for the election, 4 for the empty entry, 3 for the fence, and 12 to 20 in which four cores load and step some 800 subjects, at about 55 µs each beside their other work. That profile is flat.
+
+1. Run 30 faults on a quiet machine, and the large states beside version 6 again. Count needless failovers for an hour.
+2. Try heirs beside an even split of the victim's shards. An heir does the whole takeover on its own cores.
+3. Put the fence in the leader's first entry, and let steps follow it unapplied. That saves two rounds, which matter most on separate machines.
+4. On [twenty stalling machines](a-terminal-apart.md) 17 servers still called themselves slow, with round trips of 23 to 115 ms against 2 to 15. Each drain moves cold subjects. Whether it paid was not measured.

@@ -86,18 +86,18 @@ func TestWhatAHandlerWritesToItsStateReachesNoSnapshot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
 				a := s.start("a", code)
-				a.charge(box, 100)
+				a.charge(box, 200) // By then a large state has its twin.
 				for range 3 {
 					a.command(box, "scribble")
 					a.lift(box, 300)
 				}
 				pass(10 * time.Second)
 				require.NotZero(t, a.Stats().Snapshots)
-				require.Regexp(t, `^(\{"0":)?1000\b`, string(a.readOwed(false).Data))
-				a.requireOwed(box, 1000)
+				require.Regexp(t, `^(\{"0":)?1100\b`, string(a.readOwed(false).Data))
+				a.requireOwed(box, 1100)
 				a.Close()
 				s.fence(a, true)
-				s.start("b", code).requireOwed(box, 1000)
+				s.start("b", code).requireOwed(box, 1100)
 			})
 		})
 	}

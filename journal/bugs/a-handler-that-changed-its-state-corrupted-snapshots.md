@@ -10,7 +10,7 @@
 | --- | --- | --- |
 | With no map, slice or pointer | None is needed. | |
 | Small: up to 24 entries of maps, or 12 KiB of slices | A hash of the memory that it refers to, before and after each handler | At once |
-| Larger | The same for 16 steps. Then a twin, which gets every event and no handler. Snapshots are of the twin. | When the two are next encoded. After one write anywhere in the kind, at once. |
+| Larger | The same for 64 to 192 steps ([at first 16](../a-failover-after-another.md#beside-version-6)). Then a twin, which gets every event and no handler. Snapshots are of the twin. | When the two are next encoded. After one write anywhere in the kind, at once. |
 | With an interface, function, channel or lock inside a form of its own | A twin from the start. What those refer to may be other goroutines', and reading a map that one writes ends the process. | When the two are next encoded |
 
 The decision stands, as if the handler had had a private copy. The host logs an error, and loads the subject again.
