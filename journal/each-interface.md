@@ -41,8 +41,14 @@ Three runs each in turn, on a quiet machine of 32 cores. To fit, four sites ran 
 | Set as a timer, and fired; 10,000 a second are offered | 8.9, 8.9, 9.0 | 585, 580, 560 | 8.1, 7.6, 8.9 | 603, 657, 547 |
 | `tessel bench --size 16384`, on two cores a server | 6.3, 5.0, 5.6 | 586, 666, 601 | 7.0, 5.5, 4.7 | 520, 576, 548 |
 | The same, with `--action http` | 4.2, 3.9, 4.5 | 946, 981, 898 | 4.7, 4.2, 4.8 | 804, 858, 827 |
+| TypeScript, on three cores a server, from another run | 29, 43, 46 | 189, 155, 150 | 50, 49, 43 | 148, 146, 161 |
+| Its commitments | 15, 20, 21 | 428, 366, 352 | 23, 22, 20 | 339, 342, 370 |
+| With keys | 12, 16, 16 | 550, 468, 454 | 17, 17, 15 | 462, 450, 491 |
 
-**The aim is missed: the main job's rise does not reach these.** Most gain up to a quarter. Large states, HTTP and its reads are level within the noise, and large events are behind.
+In TypeScript's first two rounds the host withheld 88 and 57 s of cores from this version, and 1 and 15 from version 6. Only the third was even, and there this version is 5 to 9% ahead.
+The rows of large states are from before a twin was put off for longer, to spare [a failover](a-failover-after-another.md).
+
+**The aim is missed: the main job's rise does not reach these.** Most gain up to a quarter. Large states, HTTP, its reads and TypeScript are level within the noise, and large events are behind.
 
 ## What stands in the way
 

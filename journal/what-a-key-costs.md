@@ -57,6 +57,26 @@ The changes were not timed one by one in whole runs, since each is worth less th
 
 Fetching the sealed keys' filters together was timed by `BenchmarkSealingKeys`: a claim took 1,591 and 2,735 ns before, and 1,499 and 2,246 after, on busy cores. Larger generations were not timed by themselves.
 
+## In all
+
+`tessel bench --local --server-cores 4 --subjects 100000 --concurrency 4096 --warmup 2s --keys`, in turn with version 6, and with all other work on this version. No run had an error, a doubt or a wrong answer.
+The machine's host withheld cores: 88, 57 and 19 s in this version's three rounds, and 1, 15 and 24 s in version 6's.
+
+| | Thousands a second | µs | Version 6: thousands a second | µs |
+| --- | --- | --- | --- | --- |
+| In the process, held for 40 s | 65 | 145 | 56 | 181 |
+| For 10 s | 72, 80 | 133, 117 | 46, 52 | 206, 181 |
+| By HTTP, for 8 s | 48, 40, 57 | 197, 237, 174 | 41, 34, 33 | 256, 295, 291 |
+
+**The aims are missed:** 1.5 times version 6 in short runs and 1.2 in the long one, where 2.4 was wanted, and 1.2 to 1.7 by HTTP, where twice was. Larger generations put more of the sealing outside a short run, so trust the long one, though it had the most cores withheld.
+
+Next, in this order:
+
+1. Hold a peak for 40 s on a machine that withholds nothing, with a profile.
+2. Keep a live generation's rows out of checkpoints, which sort and write them only for sealing to read them back.
+3. Start the call from the grant, with no turn of its subject.
+4. Send grants to workers, and name the loss in an early release.
+
 ## The HTTP call
 
 A call cost 33 µs more than one in the process. 18 of them are the kernel's write and read, which on one machine include the target's end of the connection. 1.6 is the peek for a goodbye, and 1.4 the proof of delivery.
