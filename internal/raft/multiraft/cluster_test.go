@@ -39,6 +39,8 @@ type options struct {
 	usesSpares bool
 	// oldMaps lists the servers that have yet to hear of the site's spares.
 	oldMaps []NodeID
+	// copied is Config.Copied for the servers that start.
+	copied bool
 	// crowded is Config.Crowded, and packs is Config.MayPack.
 	crowded, packs bool
 	// heirs has each server's Config.Heir, for every group.
@@ -200,6 +202,7 @@ func (cl *cluster) open(id NodeID) *node {
 	var err error
 	n.engine, err = Open(Config{
 		ID: id, FS: n.hookedFS(), Dir: "/data/raft", Transport: n, LogBudget: cl.budget, CopyRate: cl.copyRate, Unused: n.unused,
+		Copied:  cl.copied,
 		Servers: func() []NodeID { return cl.site },
 		Crowded: func() bool { return cl.crowded },
 		Heir:    func(GroupID) NodeID { return cl.heirs[id] },

@@ -180,7 +180,7 @@ func (g *Group) those(ids []NodeID, answers map[NodeID]*report, picks func(*repo
 
 // emptied reports whether this replica has reason to think that it forgot.
 func (g *Group) emptied() bool {
-	return g.log.emptied || g.engine.config.Copied && g.restart.recovering
+	return g.log.emptied || g.engine.config.Copied && g.restart.recovering && !g.hadRecovered
 }
 
 // unvouched lists the voters that have lost their logs, if this is one, and they may have been the only ones to know of an entry.

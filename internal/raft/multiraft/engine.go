@@ -77,8 +77,8 @@ type Engine struct {
 	// boot tells this run of a witness from the last.
 	boot           uint64
 	witnessReplies []witnessReply
-	// refreshed has the groups whose leaders have brought this run of the witness up to date.
-	refreshed map[GroupID]bool
+	// refreshed has the groups whose leaders have brought this run of the witness up to date, and wasRefreshed those from before a Rejoin.
+	refreshed, wasRefreshed map[GroupID]bool
 	// boots has the run of each witness that was heard last.
 	boots      map[NodeID]uint64
 	tailBudget tailBudget
@@ -108,20 +108,21 @@ func Open(config Config) (*Engine, error) {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	e := &Engine{
 		homeStretch: homeStretch, config: config,
-		stopped:     make(chan struct{}),
-		wakeup:      syncx.NewBell(),
-		flushTurn:   make(semaphore, 1),
-		replayTurn:  make(semaphore, 1),
-		copyBudget:  rate.NewLimiter(rate.Limit(cmp.Or(config.CopyRate, defaultCopyRate)), maxChunk),
-		importTurns: make(semaphore, maxImports),
-		urgentTurns: make(semaphore, maxImports),
-		outbox:      outbox{transport: config.Transport, frames: map[NodeID]*outFrame{}},
-		groups:      map[GroupID]*Group{},
-		refreshed:   map[GroupID]bool{},
-		boots:       map[NodeID]uint64{},
-		packer:      packer{from: packFrom},
-		flushes:     1,
-		boot:        rand.Uint64(),
+		stopped:      make(chan struct{}),
+		wakeup:       syncx.NewBell(),
+		flushTurn:    make(semaphore, 1),
+		replayTurn:   make(semaphore, 1),
+		copyBudget:   rate.NewLimiter(rate.Limit(cmp.Or(config.CopyRate, defaultCopyRate)), maxChunk),
+		importTurns:  make(semaphore, maxImports),
+		urgentTurns:  make(semaphore, maxImports),
+		outbox:       outbox{transport: config.Transport, frames: map[NodeID]*outFrame{}},
+		groups:       map[GroupID]*Group{},
+		refreshed:    map[GroupID]bool{},
+		wasRefreshed: map[GroupID]bool{},
+		boots:        map[NodeID]uint64{},
+		packer:       packer{from: packFrom},
+		flushes:      1,
+		boot:         rand.Uint64(),
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	var err error

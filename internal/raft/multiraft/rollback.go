@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"maps"
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,6 +36,7 @@ func (e *Engine) Rejoin() error {
 	dropped := false
 	err := e.call(func() error {
 		e.boot = rand.Uint64()
+		maps.Copy(e.wasRefreshed, e.refreshed)
 		clear(e.refreshed)
 		for _, g := range e.ordered {
 			if len(g.view.voters) >= minVoters {
@@ -52,6 +54,7 @@ func (e *Engine) Rejoin() error {
 }
 
 func (g *Group) rejoin() {
+	g.hadRecovered = g.hadRecovered || !g.restart.recovering
 	if g.node != nil {
 		g.logger.Info("no server that knows this process is left; asking again")
 		g.raiseTerm(g.node.BasicStatus().GetTerm() + 1)

@@ -61,6 +61,27 @@ func TestALeaderThatRejoinsKeepsOnlyWhatItCommitted(t *testing.T) {
 	})
 }
 
+func TestACopyThatHasCaughtUpIsNoLostCopyAfterItRejoins(t *testing.T) {
+	simulate(t, options{}, func(cl *cluster) {
+		startAsCopy := func(id NodeID) {
+			cl.copied = true
+			cl.start(id)
+			cl.copied = false
+		}
+		cl.write(0, 3, 0)
+		cl.crash(a)
+		startAsCopy(a)
+		cl.converge()
+
+		cl.crash(b, c)
+		require.NoError(cl.t, cl.running()[0].engine.Rejoin())
+		cl.start(b)
+		startAsCopy(c)
+		cl.converge()
+		cl.write(0, 1, 0)
+	})
+}
+
 func TestServersThatRejoinAmidRandomFaultsLoseNothing(t *testing.T) {
 	for _, seed := range []uint64{0, 1, 2, 3, 215} { // In the last, a leader must keep what it has noted.
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

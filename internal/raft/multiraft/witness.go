@@ -108,7 +108,7 @@ func (e *Engine) witness(m message) {
 	reply := witnessReply{t.at, m.from, m.group, kindNoted, &report{nonce: e.boot, term: t.term, end: t.tail.reach(t.end), source: spare}}
 	if m.kind == kindSeal {
 		reply.kind, reply.report.nonce, reply.report.proposed = kindSealed, asked.nonce, []members{t.members}
-		reply.report.tail, reply.report.emptied = t.tail.past(t.end), e.blank() || e.config.Copied && !e.refreshed[m.group]
+		reply.report.tail, reply.report.emptied = t.tail.past(t.end), e.blank() || e.config.Copied && !e.refreshed[m.group] && !e.wasRefreshed[m.group]
 		reply.report.vouched, reply.report.recovering = e.refreshed[m.group], !e.refreshed[m.group]
 		if g != nil {
 			reply.report.view = g.view
