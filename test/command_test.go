@@ -20,9 +20,15 @@ import (
 // run runs a command line, and returns all that it printed.
 func run(t *testing.T, wantExit int, args ...string) string {
 	t.Helper()
+	exit, said := try(t, args...)
+	require.Equal(t, wantExit, exit, "tessel %q printed:\n%s", args, said)
+	return said
+}
+
+func try(t *testing.T, args ...string) (exit int, said string) {
 	var out bytes.Buffer
-	require.Equal(t, wantExit, cli.Run(t.Context(), args, strings.NewReader(""), &out, &out), "tessel %q printed:\n%s", args, &out)
-	return out.String()
+	exit = cli.Run(t.Context(), args, strings.NewReader(""), &out, &out)
+	return exit, out.String()
 }
 
 // spawn runs a command line as a process of its own.

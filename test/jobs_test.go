@@ -24,7 +24,11 @@ var (
 
 func (s *site) says(t *testing.T, exit int, args ...string) string {
 	t.Helper()
-	return run(t, exit, append(args, "--server", strings.Join(s.Addresses(), ","), "--timeout", "1m")...)
+	return run(t, exit, s.addressed(args)...)
+}
+
+func (s *site) addressed(args []string) []string {
+	return append(args, "--server", strings.Join(s.Addresses(), ","), "--timeout", "1m")
 }
 
 func (s *site) awaitSaying(t *testing.T, text string, args ...string) {
@@ -32,8 +36,9 @@ func (s *site) awaitSaying(t *testing.T, text string, args ...string) {
 	var said string
 	defer func() { t.Log(said) }()
 	await(t, "it says "+text, func() bool {
-		said = s.says(t, 0, args...)
-		return strings.Contains(said, text)
+		var exit int // A site that was just founded may still be catching up.
+		exit, said = try(t, s.addressed(args)...)
+		return exit == 0 && strings.Contains(said, text)
 	})
 }
 
