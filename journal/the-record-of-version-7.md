@@ -57,6 +57,24 @@ Three of its older exceptions had missed a case: a deduplicated repeat that is p
 
 Runs that the rig itself spoiled, by a taken port, a bad setting or labels that the build did not have yet, are not counted.
 
+## A second record
+
+This one was of "Say in the architecture what a busy shard does", which had sealing from memory, stops and questions, and the restart rule redone in place. The rig uses no stop or question. Its cores were starved throughout.
+
+| Runs | Requests | Entries | Commitments | Reads | Faults | Finds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 34 | 511,222 | 835,066 | 213,363 | 352,700 | 1,232 | 1 |
+
+27 passed. The checker was not changed for the other seven:
+
+| Runs | Why |
+| --- | --- |
+| 1 | **A find.** The site [waited for an operator](bugs/a-copy-that-rejoined-was-lost-again.md) that it did not need. |
+| 3 | Eight requests ran up to 1.4 s after a lookup had denied them. In the three that I read, a Go client had given the request up unanswered, during or just after kills. The manual allows 10 s "on its way", and the checker one. |
+| 1 | An abandonment withdrew cancels that were saved 80 ms before two servers were killed. [The failure model](../docs/failure-model.md) has that case, and the checker looks back only a second from the abandonment's start. |
+| 1 | A note of an overtaken ruling waited in the inbox of a tractor of version 6, which is given no newer item. |
+| 1 | Kills from outside rested a performer for longer than the rig waits. |
+
 ## Not tried
 
 Unflushed writes that a power cut loses, which only the seeded days have; wrong clocks; clones; revocations and lesser roles; TypeScript; discarded messages; expiry; and loads high enough to pack proposals.
