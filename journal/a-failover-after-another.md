@@ -74,7 +74,8 @@ Two sites side by side on that third machine, one run each, with the build that 
 | Freezes, with 1,200 states of 1 MiB | 466, 481, 425, 81 | **3,475, 1,254, 6,722, 3,652** |
 
 The last was not the takeover, which took 40 to 73 ms in a run of half the size. Each large state [made its twin](bugs/a-handler-that-changed-its-state-corrupted-snapshots.md) after 16 steps, by encoding and decoding itself, so all did within seconds of their loads.
-That was 36% of the CPU, and the prints that it saves were 3%. A twin now comes after 64 to 192 steps, at random. That smaller run, on a busy machine, then gave 62, 42 and 38 ms, where it had given 206, 73 and 210. The full size was not run again.
+That was 36% of the CPU, and the prints that it saves were 3%. A twin now comes after 64 to 192 steps, at random. That smaller run, on a busy machine, then gave 62, 42 and 38 ms, where it had given 206, 73 and 210.
+The full size overloads the nine cores that were free there. Its median and worst faults were 1,064 and 2,187 ms in one run and 361 and 521 in another, beside 615 and 2,405 for version 6.
 A deep copy would be far cheaper, but would part references that the state shares.
 
 ## Needless failovers
