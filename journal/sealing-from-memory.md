@@ -45,6 +45,19 @@ The earlier build puts most of its sealing off in a run so short, and the later 
 
 **The bytes are sure, and the gain in rate is within the noise.** The last two columns showed nothing either, and were not kept. A server's peak memory was 1.3 to 1.6 GB, against 1.2 to 1.5.
 
+On a quieter machine, with the same two builds:
+
+| | Before | After |
+| --- | --- | --- |
+| Commitments held for 40 s, one run: a second; CPU for each; p99 | 142,000; 72 µs; 350 ms | 151,000; 69 µs; 354 ms |
+| Written at its end; a server's peak memory | 724 MB/s; 1.54 GB | 499 MB/s; 1.75 GB |
+| 50,000 steps a second for 10 s: p99, ms | 5.8, 4.9, 4.9 | 7.3, 6.6, 6.4 |
+| The same: p99.9, ms | 15, 8, 9 | 22, 17, 12 |
+| The same: CPU for each, µs | 130, 122, 126 | 131, 128, 131 |
+
+**The calm site's tail was worse in all three runs.** By the sums those 10 s end before the earlier build's first seal, and hold the later one's first round, so they overstate it. They do not show that it is nothing.
+Do this first: time both for 60 s, and if the gap stays, let a server with little intake seal one shard at a time, in place of four.
+
 With counters on a loaded machine, 74 to 79% of the entries of a 15 s run never reached the entry log, and about nine in ten after the first round. In that round all shards fill at once, so most write a checkpoint first.
 Followers then stopped working out a sum that only a differing file needs. That was not timed; the hash that it used was 0.9% of the servers' CPU with commitments, and 1.5% with steps, and leaders keep half of it.
 
