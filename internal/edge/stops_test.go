@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // brakingVehicle takes stops too.
@@ -150,6 +151,28 @@ func TestAnUnansweredStopFollowsItsSubjectEverywhere(t *testing.T) {
 			}, withBrakes)
 		})
 	}
+}
+
+func TestWorkThatWasCancelledBeforeABackupDoesNotStayOpenAfterItsFailure(t *testing.T) {
+	knownbug.Expect(t, "stopped work stays open")
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("job")
+		id, token := tr.accepted("to the crane", "")
+		y.deafen(true)
+		tr.cancelAtSite(id)
+		y.await("the cancel is saved", func() bool { return tr.commitment(id).CancelRequested })
+		y.Restore(y.Backup())
+		y.client = y.Client()
+		y.deafen(false)
+		tr.awaitStopHeard(id)
+
+		// The report may settle it, or be refused and leave it to a ruling.
+		_, err := y.client.ReportFailed(y.ctx, token, "stopped")
+		time.Sleep(5 * time.Second)
+		c := tr.commitment(id)
+		require.True(t, err == nil || c.StrayReport != nil, "the report did not arrive: %v", err)
+		require.NotEqual(t, open, c.State, "stopped work stays open")
+	}, withBrakes, func(y *yard) { y.reportWithin = time.Hour })
 }
 
 func TestWorkIsStoppedDuringAnUpgrade(t *testing.T) {
