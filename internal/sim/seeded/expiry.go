@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -23,13 +24,20 @@ func (a *author) drawExpiry() {
 }
 
 // frozenFor is the most by which a leader's clocks may have stood still when it dated a seal.
-func frozenFor(plan *scenario.Plan) (sum time.Duration) {
-	for _, hit := range plan.Hits {
-		if hit.Fault.Verb == scenario.Pause {
-			sum += hit.Until - hit.At
+// They are right again after a thaw, so that is the longest time throughout which some server is paused.
+func frozenFor(plan *scenario.Plan) (longest time.Duration) {
+	var from, until time.Duration
+	for _, hit := range slices.SortedFunc(slices.Values(plan.Hits), func(a, b scenario.Hit) int { return cmp.Compare(a.At, b.At) }) {
+		if hit.Fault.Verb != scenario.Pause || len(hit.Members.Servers)+len(hit.Members.Subjects) == 0 { // A subject stands for its host.
+			continue
 		}
+		if hit.At > until {
+			from = hit.At
+		}
+		until = max(until, hit.Until)
+		longest = max(longest, until-from)
 	}
-	return sum
+	return longest
 }
 
 // recall is nil on a day without expiry.

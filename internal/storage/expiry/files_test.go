@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
@@ -219,24 +221,54 @@ func TestStatesSurviveExpiryUnderLoadAndFaults(t *testing.T) {
 	}
 }
 
+// foundAndLoseSegment deletes the only copy of a segment.
+func (s *site) foundAndLoseSegment() (info segment.Info, putBack func()) {
+	t := s.T
+	t.Helper()
+	s.archive, s.localBytes = fault.NewArchive(1), 1
+	s.found().fill(10)
+	s.await("only the archive has them", func() bool { return len(s.objects()) > 0 && len(s.files()) == 0 })
+	info, _ = segment.ParseName(s.objects()[0])
+	name := fmt.Sprintf("yard/segments/%d/%s", info.Shard, info.Name())
+	data, err := s.archive.Get(t.Context(), name, 0, info.Bytes)
+	require.NoError(t, err)
+	require.NoError(t, s.archive.Delete(t.Context(), name))
+	return info, func() { require.NoError(t, s.archive.Put(t.Context(), name, archive.Bytes(data))) }
+}
+
 func TestALostSegmentHoldsOnlyItsShardUntilACopyIsPutBack(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
-		s.archive, s.localBytes = fault.NewArchive(1), 1
-		s.found().fill(10)
-		s.await("only the archive has them", func() bool { return len(s.objects()) > 0 && len(s.files()) == 0 })
-		info, _ := segment.ParseName(s.objects()[0])
-		name := fmt.Sprintf("yard/segments/%d/%s", info.Shard, info.Name())
-		data, err := s.archive.Get(t.Context(), name, 0, info.Bytes)
-		require.NoError(t, err)
-		require.NoError(t, s.archive.Delete(t.Context(), name))
+		info, putBack := s.foundAndLoseSegment()
 		s.confirm(period)
 		s.awaitHold(info.Name() + " is lost")
 		time.Sleep(period / 4)
 		for subject := range s.want {
 			require.Equal(t, shardOf(subject) == info.Shard, s.head(subject).HistoryBegins == nil, subject)
 		}
-		require.NoError(t, s.archive.Put(t.Context(), name, archive.Bytes(data)))
+		putBack()
 		s.awaitExpiry()
+		s.requireStates()
+	})
+}
+
+// A fix may need an operator's word, which this test would then give. journal/expiry.md has a design.
+func TestHistoryExpiresPastASegmentThatIsLostForGood(t *testing.T) {
+	knownbug.Expect(t, "is lost, so its subjects cannot be replayed")
+	onSite(t, func(t *testing.T, s *site) {
+		info, _ := s.foundAndLoseSegment()
+		s.confirm(period)
+		time.Sleep(settled)
+		for subject := range s.want {
+			if shardOf(subject) != info.Shard {
+				continue
+			}
+			var holds string
+			s.await("it expires or is held", func() bool {
+				holds = s.holds()
+				return s.head(subject).HistoryBegins != nil || strings.Contains(holds, info.Name()+" is lost")
+			})
+			require.NotNil(t, s.head(subject).HistoryBegins, "%s keeps its history: %s", subject, holds)
+		}
 		s.requireStates()
 	})
 }
