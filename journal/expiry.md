@@ -76,7 +76,7 @@ by following the chain back from the hash that the site gave, and the checker ne
 
 - **A quiet shard never expired** what it had sealed before its upgrade, and said nothing (seed 49). The same went for a last seal by a clock that was ahead, and an open span that such a seal had dated.
 - **A tractor ran a request twice** (seed 369), 15 s after the first, with a period of 4 s. It learns old ids from entries, so the least period of two days is needed, and is not mere caution. The days now hold expiry for the oldest request that a caller still repeats.
-- **An entry went 88 ms early** by the true time (seed 298). Its leader had been frozen for 96 ms with both its clocks, so it dated the seal early. No rule can see that, and the days allow for the freezes.
+- **An entry went 88 ms early** by the true time (seed 298). Its leader had been frozen for 96 ms with both its clocks, so it dated the seal early. No rule can see that, and the days allow for a server's longest freeze.
 
 | Planted by hand | Caught by |
 | --- | --- |
@@ -141,7 +141,7 @@ A rest between spans would only spread the same stalls, and a fixed one could le
 
 ## What remains
 
-**A segment that is lost for good holds its shard for good**, and the status says so. Every way past it breaks a rule. Its subjects cannot be replayed, so no beginning can be compared with a replay.
+**A segment that is lost for good holds its shard for good**, and the status says so. `expiry.TestHistoryExpiresPastASegmentThatIsLostForGood` is expected to fail. Every way past it breaks a rule. Its subjects cannot be replayed, so no beginning can be compared with a replay.
 Nor can one stand at the segment's end, since an entry has only its own hash. The soundest design found needs an operator's word and a new format:
 
 1. Save an *anchor* for every subject of the shard: its position, hash, last ordinal and state, from an ordinary load.

@@ -49,6 +49,26 @@ Every line that a test or judge lost was read. Most follow a signature or a form
 | `TestAServerThatIsCutOffInALullIsReplacedAsSoon` | The caller is ready before the cut. | Stricter. The old one slept 200 ms after the cut, and so timed 2 ms and no failover. `TestANewCallerIsNotHeldUpByAServerThatWasCutOffInALull` now times a cold caller: 32 to 40 ms in 60 runs. |
 | `TestRandomDaysGoAlikeInTheRigAndOnATractor` | It has 48 seeds, and not 300. | Looser. The others showed [a fault of the rig](bugs/tesseltest-started-no-lift-after-an-unheard-takeover.md), which now has cases of its own. |
 
+## Changes after cf7c3b20
+
+A model that wrote none of them checked these, by reading unless a run is named. No test was removed, and no budget of cost rose.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Days with expiry | They allow for a leader that dated a seal while its clocks were frozen. | Looser than it need be. It took the sum of all pauses, of tractors too, which left no least age on 14 of CI's 77 such days. It now takes the longest freeze of servers, which leaves none on 3. |
+| The same | The continuous backup may have fewer entries than were described. | Looser: any backup that was late enough passed, whatever it held. It may now lack only as many as have expired. |
+| The same | A listing may lack a settled commitment whose opening has expired. | As strict. The excuse goes by position, and its outcome is still judged from the journal. |
+| The same | A key's listing that says that some have expired may lack any of them. | Looser on those days, and left. A key that is booked twice, or left waiting, still fails. |
+| `TestStatesSurviveExpiryUnderLoadAndFaults` | It has two seeds under the race detector, and not eight. | Looser for data races alone, and left for its cost. `-tags long` still runs all eight, with the same assertions. |
+| The checker of timers (seed 7009) | A later answer's timer may be early after two wrong clocks, counted from its question. | Wider, for those timers alone, and sound: the time is the question's. One wrong clock excuses nothing. |
+| The checker of commitments | One that is overdue may be cancelled unasked. | As strict. It is only on days with stops, whose overdue handler does cancel. |
+| The archiver's `awaitLevelling` | It first sleeps 2 s. | As strict. The time is fake, the condition is the same, and one caller gained an assertion. |
+| `TestStalledReadersTakeNoMoreMemoryThanIsCounted` | 500 readers of small receipts, and not 250. | As strict. Both bounds are the same, and the lower one shows that the limit is reached. |
+| The tests of stops on tractors | One was split in two, so that no site has a second tractor. | It hid [a bug](bugs/a-tractor-that-had-just-linked-was-called-offline.md), which now has a test that is expected to fail. |
+| `TestAServerThatWentBackIsNoticedByOneThatHasRestarted` | It was expected to fail. It now passes if the server is told that nobody vouches for it. | Weaker alone, since the fix is of another sort. `multiraft.TestALeaderThatRejoinsKeepsOnlyWhatItCommitted` has the other half. Its twin with no restart is as it was. |
+| `TestClaimsLeaveAtOnceUntilTheyMustWaitAndThenTogether` | It expects other batches. | As strict, since the sizes are exact. |
+| The judge of the VDA 5050 fleet, and the console's tests | More sorts of job, an exact order, and an id that is found. | Stricter. |
+
 ## Skips
 
 The comparison with PostgreSQL skipped without `micromamba`, which CI needs only if SeaweedFS is missing. In CI it now fails. The other skips are for a flag, a system that is not Linux, a file system without direct writes, or a known issue.

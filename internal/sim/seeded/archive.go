@@ -8,10 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archiver"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
@@ -86,9 +88,8 @@ func (m *meddler) demandBackups(ctx context.Context, endings []*ending) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, backup.MostLoss)
 	defer cancel()
-	described := time.Now()
-	for _, e := range endings {
-		if err := syncx.Insist(ctx, 3*time.Second, func() error { return m.checkBackup(ctx, e, described) }); err != nil {
+	for i, e := range endings {
+		if err := syncx.Insist(ctx, 3*time.Second, func() error { return m.checkBackup(ctx, e, m.cluster.Sites[i]) }); err != nil {
 			return fmt.Errorf("the continuous backup of %s: %w", e.name, err)
 		}
 	}
@@ -99,7 +100,7 @@ func (f *fleet) catalog(s *site) backup.Catalog {
 	return backup.Catalog{Store: f.archive, Cluster: s.machines[0].cfg.Cluster, Site: s.name}
 }
 
-func (m *meddler) checkBackup(ctx context.Context, e *ending, describedAt time.Time) error {
+func (m *meddler) checkBackup(ctx context.Context, e *ending, at *reach.Site) error {
 	found, err := verifyBackup(ctx, m.catalog(e.site), "")
 	if err != nil {
 		return err
@@ -107,8 +108,15 @@ func (m *meddler) checkBackup(ctx context.Context, e *ending, describedAt time.T
 	var described uint64
 	for _, subject := range e.subjects {
 		described += subject.Position
+		if m.day.has(Expiry) { // The backup may lack what has expired by now, and nothing else.
+			now, err := at.Client.API().Describe(ctx, &tesselv1.DescribeRequest{Subject: subject.Subject})
+			if err != nil {
+				return err
+			}
+			described -= min(now.HistoryBegins.GetAfter(), subject.Position)
+		}
 	}
-	if lacksOnlyExpired := m.day.has(Expiry) && found.Taken.AsTime().After(describedAt); found.Entries < described && !lacksOnlyExpired {
+	if found.Entries < described {
 		return fmt.Errorf("it has %d of %d entries", found.Entries, described)
 	}
 	return nil
