@@ -67,6 +67,8 @@ A model that wrote none of them checked these, by reading unless a run is named.
 | The tests of stops on tractors | One was split in two, so that no site has a second tractor. | It hid [a bug](bugs/a-tractor-that-had-just-linked-was-called-offline.md), which now has a test that is expected to fail. |
 | `TestAServerThatWentBackIsNoticedByOneThatHasRestarted` | It was expected to fail. It now passes if the server is told that nobody vouches for it. | Weaker alone, since the fix is of another sort. `multiraft.TestALeaderThatRejoinsKeepsOnlyWhatItCommitted` has the other half. Its twin with no restart is as it was. |
 | `TestClaimsLeaveAtOnceUntilTheyMustWaitAndThenTogether` | It expects other batches. | As strict, since the sizes are exact. |
+| `TestWhatAHandlerWritesToItsStateReachesNoSnapshot` | It takes 200 steps first, and not 100. | As strict about its case. A large state now gets its twin later, and writes before that are not tried. |
+| The tests of jobs on real processes | `awaitSaying` asks again after a command fails. | Looser for a failure that passes, and left. The command must still succeed, with the same text. |
 | The judge of the VDA 5050 fleet, and the console's tests | More sorts of job, an exact order, and an id that is found. | Stricter. |
 
 ## Skips
