@@ -37,6 +37,10 @@ Every line that a test or judge lost was read. Most follow a signature or a form
 | `TestAHungHandlerIsNamedAndThenLeftBehind`, `TestARetryOfAParkedRequestDoesNotRunItsHandler` | A hung item has one more try. | As strict. The counts are exact, and the longer wait follows the last assertion. |
 | The known issues of a dead crane and of a restore's unread segments | Each has a harder case. | As strict. Each old case is a test that passes. |
 | The shard's tables in memory | They allow a scan within the requests' table. | As strict. The store's model now checks such scans. |
+| `TestSitesThatDisagreeOnAKeyHomeRunNoKeyOutsideIt` | Once the sites agree, the charge waits for the import. | Stricter about repeats. It asks for no charge before the import, and still for exactly one after. That the key runs with no operator was [given up on purpose](bugs/a-key-ran-again-at-its-new-home.md). |
+| `TestClaimsLeaveAtOnceUntilTheyMustWaitAndThenTogether` | One small batch is under way, and not two. Large ones do not wait. | As exact about the new rule and both limits, but it lost the single claim that a full batch leaves over. `TestAClaimThatDidNotFitInABatchLeavesWithTheLastAnswer` has that. |
+| `TestAQueueIsForgottenOnlyIfItsOneClaimWasGranted` | Three claims share a batch. | The assertions are the same. Slightly looser, since the batch's verdicts read the same backwards. They no longer do. |
+| `TestEveryRowIsFoundThroughMergesWithAnyRoomForFilters` | It asks through the sieve. | As strict. Its two readings do what the two old methods did, and the keys, the assertions and the 99% are the same. |
 
 ## Changes up to version 5
 

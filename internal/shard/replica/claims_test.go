@@ -74,12 +74,25 @@ func TestClaimsLeaveAtOnceUntilTheyMustWaitAndThenTogether(t *testing.T) {
 	require.Len(t, c.batches[3+large], largeBatchOfClaims)
 }
 
+func TestAClaimThatDidNotFitInABatchLeavesWithTheLastAnswer(t *testing.T) {
+	c := newClaimant(shard.BatchFormat)
+	for i := range 1 + (claimBatchesAtOnce-1)*largeBatchOfClaims + mostClaimsInBatch {
+		c.claim(fmt.Sprint(i))
+	}
+	c.claim("left over")
+	for i := range claimBatchesAtOnce + 1 {
+		c.answers[i](nil)
+	}
+	require.Len(t, c.batches[claimBatchesAtOnce], mostClaimsInBatch)
+	require.Equal(t, [][]string{{"left over"}}, c.batches[claimBatchesAtOnce+1:])
+}
+
 func TestAQueueIsForgottenOnlyIfItsOneClaimWasGranted(t *testing.T) {
 	c := newClaimant(shard.BatchFormat)
-	c.claim("refused", "granted", "taken", "given up")
+	c.claim("refused", "taken", "granted", "given up")
 	c.add([]shard.Queue{{From: claimer, Key: "given up"}})
 	c.answers[0](&pb.Result{Verdict: pb.Verdict_REFUSED})
-	c.answers[1](&pb.Result{Granted: []bool{true, false, true}})
+	c.answers[1](&pb.Result{Granted: []bool{false, true, true}})
 	require.Equal(t, []string{"granted", "given up"}, c.offered)
 	require.Equal(t, []string{"refused", "taken", "given up"}, c.ready())
 	require.Len(t, c.queues, 3)
