@@ -36,3 +36,8 @@ That was 105 of the loops' 304 ms of CPU in a return's first 300 ms. The limit w
 
 A thawed server had caught up after 0.6 to 0.8 s, and a restarted one 1.2 to 1.8 s after its start. In two of the three long waits the limit had been lifted. Later traces showed why: a group had applied nothing for 50 ms, and so seemed idle.
 It now holds while the leader has committed entries to apply, or the other follower is merely late. The drain and the long journal were not run again for this.
+
+## A cap that was too low
+
+Each read was at first also cut at 128 KiB. Raft asks about once a round, so that held the home stretch under its rate: 1.27 s for what should take 1, and 1.6 s under one schedule (`multiraft.TestAFollowerGainsFasterOnlyOnTheHomeStretch`).
+A read now ends when the pass's time is used up, which is what the cap was for. The figures above were taken with the cap, and were not taken again.

@@ -39,6 +39,9 @@ func (b *readBudget) charge(began time.Time) {
 	}
 }
 
+// sliceUsed takes the time of a read that is under way.
+func (b *readBudget) sliceUsed(more time.Duration) bool { return b.inPass+more >= readSlice }
+
 func (b *readBudget) overdrawn() bool { return time.Until(b.paidUntil) > readSlice*readShare }
 
 // catchUp is a leader's allowance for followers that are far behind.
@@ -82,11 +85,11 @@ func (g *Group) catchUpAllowance(from uint64) (bytes int64, limited bool) {
 		}
 		c.bytes, c.saved, c.savedAt = min(c.bytes, farBehind)+earned*max(behind, 1), saved, now
 	}
-	if bytes = c.bytes; g.engine.reading.inPass >= readSlice {
+	if bytes = c.bytes; g.engine.reading.sliceUsed(0) {
 		bytes = 0
 	}
 	pause := now - c.savedAt
-	return min(bytes, farBehind), keepingUp > 0 && (pause < catchUpPause || g.applied.index < g.log.commit && pause < applyPause)
+	return bytes, keepingUp > 0 && (pause < catchUpPause || g.applied.index < g.log.commit && pause < applyPause)
 }
 
 // groupsCatchingUp is at least one. It is counted once for each poll.

@@ -41,18 +41,21 @@ func (s raftStorage) Entries(from, to, maxSize uint64) ([]*raftpb.Entry, error) 
 		return slices.Repeat([]*raftpb.Entry{{}}, int(to-from)), nil
 	}
 	allowance, limited := s.catchUpAllowance(from)
+	var began time.Time
 	if limited && allowance <= 0 {
 		return nil, nil
 	} else if limited {
-		maxSize = min(maxSize, uint64(allowance))
-		defer s.engine.reading.charge(time.Now())
+		maxSize, began = min(maxSize, uint64(allowance)), time.Now()
+		defer s.engine.reading.charge(began)
 	}
 	var entries []*raftpb.Entry
 	before := s.log.totalAt(from - 1)
 	for index := from; index < to && (index == from || s.log.totalAt(index)-before <= maxSize); index++ {
 		e, err := s.engine.store.entry(s.log, index)
 		must(err)
-		entries = append(entries, e)
+		if entries = append(entries, e); limited && s.engine.reading.sliceUsed(time.Since(began)) {
+			break
+		}
 	}
 	if limited {
 		s.leading.catchUp.bytes -= int64(s.log.totalAt(from-1+uint64(len(entries))) - before)
