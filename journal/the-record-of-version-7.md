@@ -75,6 +75,8 @@ This one was of "Say in the architecture what a busy shard does", which had seal
 | 1 | A note of an overtaken ruling waited in the inbox of a tractor of version 6, which is given no newer item. |
 | 1 | Kills from outside rested a performer for longer than the rig waits. |
 
+After that fix, 14 more runs had one failure. A backup was cut while a tractor was docked, and the rig's operator did not undock it again after the restore, so its on-board work waited.
+
 ## Not tried
 
 Unflushed writes that a power cut loses, which only the seeded days have; wrong clocks; clones; revocations and lesser roles; TypeScript; discarded messages; expiry; and loads high enough to pack proposals.
