@@ -75,7 +75,7 @@ This one was of "Say in the architecture what a busy shard does", which had seal
 | 1 | A note of an overtaken ruling waited in the inbox of a tractor of version 6, which is given no newer item. |
 | 1 | Kills from outside rested a performer for longer than the rig waits. |
 
-After that fix, 14 more runs had one failure. A backup was cut while a tractor was docked, and the rig's operator did not undock it again after the restore, so its on-board work waited.
+After that fix, 13 more runs had one failure. A backup was cut while a tractor was docked, and the rig's operator did not undock it again after the restore, so its on-board work waited.
 
 ## Not tried
 
