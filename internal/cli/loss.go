@@ -49,7 +49,7 @@ func closeLossCommand() *cobra.Command {
 		Use: "close (--keys FILE | --no-keys-missing) --reason TEXT", Short: "Let claims of keys go on, once the site has the keys that its lost steps used",
 		Long: "Let claims of keys go on. Lost steps may have used any chosen key, and only the outside systems know which.\n" +
 			"Wait until `tessel loss show` awaits no tractor, and then ask each system for the keys that it has seen since the time shown there.\n" +
-			"If this site took over as a key home from one that is gone, first give it all that site's keys with `tessel keys import FILE --from-site SITE`, even if you did before.\n\n" + keysFileHelp,
+			"If this site took over as a key home from one that is gone, and its status does not ask for those keys, first give it all that site's keys with `tessel keys import FILE --from-site SITE`, even if you did before.\n\n" + keysFileHelp,
 		Example: `  tessel loss close --keys seen.txt --reason "from the cranes' logs"`,
 	}
 	req := new(tesselv1.CloseLossRequest)

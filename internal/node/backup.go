@@ -27,6 +27,7 @@ func (g *groups) offerBackups() {
 	g.backups = backup.New(backup.Config{
 		Cluster: cfg.Cluster, Site: cfg.Site, Shards: cfg.Shards, Map: g.node.maps.Map, Roster: g.node.roster, Replicas: g.shards,
 		ReadSegment: g.readSegment, Archive: g.archive(), Period: cfg.KeepHistory, WentBack: g.node.maps.WentBack, Clock: g.node.clock, Log: cfg.Log,
+		KeyUses: g.node.siteKeyUses,
 		AskShard: func(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error) {
 			return g.node.router.Query(ctx, shard, q)
 		},
@@ -145,6 +146,9 @@ func (c *Config) fill(ctx context.Context, data *datadir.Folder, from *backup.Re
 	site.Era, site.BackupUnixMs = from.Summary.EpochFloor, from.Summary.LostAfter.AsTime().UnixMilli()
 	site.Drill, site.Founding = from.Summary.Drill, from.Founding
 	if err := data.Raise(site.Logs()); err != nil {
+		return err
+	}
+	if err := plantKeyUses(data, from.KeyUses); err != nil {
 		return err
 	}
 	return controller.Plant(data, site)

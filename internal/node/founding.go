@@ -51,6 +51,9 @@ func (n *lifetime) holdsNothing() bool {
 
 // leaveSite makes the folder of such a server an empty one. The map goes last, so a crash only has it done again.
 func leaveSite(data *datadir.Folder) error {
+	if err := forgetImports(data); err != nil {
+		return err
+	}
 	for _, name := range []string{logFolder, storeFolder, segmentFolder, topology.AbandonmentsFile, cloneguard.File} {
 		if err := data.SetAside(name); err != nil {
 			return err

@@ -18,7 +18,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // billing is a kind whose subjects charge under chosen keys, and ask about them.
@@ -425,7 +424,8 @@ func TestAHomeThatReturnsWaitsForTheKeysThatWereUsedMeanwhile(t *testing.T) {
 }
 
 // afterNorthIsGone has north run the invoice's key as the home. It returns south, which is then made the home and the only site.
-func (b *billing) afterNorthIsGone(t *testing.T) *nodetest.Site {
+// Its servers then run with the changes.
+func (b *billing) afterNorthIsGone(t *testing.T, changes ...func(*node.Config)) *nodetest.Site {
 	homes := map[string]string{"north": "north", "south": "north"}
 	sites, _ := b.inTwoSites(t, homes)
 	north, south := sites["north"], sites["south"]
@@ -438,6 +438,9 @@ func (b *billing) afterNorthIsGone(t *testing.T) *nodetest.Site {
 		cfg.Others = nil
 		if cfg.DataDir != "" {
 			_ = cfg.Env.FS.Remove(cfg.DataDir + "/key-homes") // As the manual says of a site that is gone.
+			for _, change := range changes {
+				change(cfg)
+			}
 		}
 	}
 	all := south.Servers()
@@ -456,45 +459,5 @@ func TestANewHomeWaitsForTheKeysOfOneThatIsGone(t *testing.T) {
 		require.EqualValues(t, 1, b.charges.Load(), "the new home ran a key before it had the old one's")
 		require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
 		require.EqualValues(t, 2, b.charges.Load())
-	})
-}
-
-// restoreWithWorker replaces a site with a backup that it takes now, and leaves the loss open.
-func restoreWithWorker(site *nodetest.Site) {
-	file := site.Backup()
-	site.Kill(site.Name + "-worker")
-	site.Restore(file)
-	site.Start(site.Name + "-worker")
-	site.AllowUndated()
-}
-
-func TestARestoredHomeRepeatsNoKeyThatIsImportedBeforeTheLossIsClosed(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		b := newBilling()
-		south := b.afterNorthIsGone(t)
-		restoreWithWorker(south)
-		b.billIn(t, south, invoice)
-		b.billIn(t, south, "second")
-		require.EqualValues(t, 1, b.charges.Load(), "a key ran while the loss was open")
-
-		_, err := south.Client().Admin().ImportKeys(t.Context(), &tesselv1.ImportKeysRequest{FromSite: "north", Keys: []string{"north/k/" + invoice}})
-		require.NoError(t, err)
-		south.CloseLoss()
-		time.Sleep(10 * time.Second)
-		require.EqualValues(t, 2, b.charges.Load(), "only the second key is new")
-	})
-}
-
-func TestARestoredHomeStillWaitsForTheKeysOfOneThatIsGone(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "the restored home ran a key before it had the old one's")
-	synctest.Test(t, func(t *testing.T) {
-		b := newBilling()
-		south := b.afterNorthIsGone(t)
-		restoreWithWorker(south)
-		south.CloseLoss() // No system has seen a key since the backup.
-		b.billIn(t, south, invoice)
-		require.EqualValues(t, 1, b.charges.Load(), "the restored home ran a key before it had the old one's")
 	})
 }

@@ -21,6 +21,7 @@ import (
 // starts nothing under them until an operator says that it has imported those. A site notes its own use, and that of a home which it accepts.
 //
 // The numbers only rise, and a site's servers take each other's. So one that was away, or has an old or empty disk, undoes nothing.
+// A backup has them as they were at its cut, so a restored site waits for just the keys that it may lack.
 
 // keyUsesFile is apart from keyHomesFile, which an operator deletes when a site is gone.
 const keyUsesFile = "key-uses"
@@ -57,6 +58,33 @@ func (u *keyUses) recall(data *datadir.Folder) error {
 		u.take(use)
 	}
 	return err
+}
+
+// plantKeyUses gives a folder that no server runs on its uses. The site's other servers take them from there.
+func plantKeyUses(data *datadir.Folder, uses []*pb.KeyUse) error {
+	if len(uses) == 0 {
+		return nil
+	}
+	return data.Save(keyUsesFile, &pb.KeyUses{Uses: uses})
+}
+
+// forgetImports is for a server that leaves its site for a restored one, whose backup may lack the imported keys.
+func forgetImports(data *datadir.Folder) error {
+	var saved keyUses
+	if err := saved.recall(data); err != nil {
+		return err
+	}
+	uses := saved.list()
+	for _, use := range uses {
+		use.Imported = 0
+	}
+	return plantKeyUses(data, uses)
+}
+
+// siteKeyUses implements backup.Config.KeyUses. A server that began empty may not have taken the others' yet.
+func (n *lifetime) siteKeyUses() []*pb.KeyUse {
+	n.keyUses.hear(n.roster.View(), nil)
+	return n.keyUses.list()
 }
 
 func (u *keyUses) take(heard *pb.KeyUse) {

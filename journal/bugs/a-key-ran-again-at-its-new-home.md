@@ -20,4 +20,4 @@ An import of the site's own keys does not: a system may have seen a key in a cal
 
 **Cost.** One more file on a cluster of several sites, and a few bytes of presence for each action. An action that first ran with no home, and so took no key, still needs the command once.
 
-**What is left.** The notes are in no backup. If the old home is gone for good and the new one is then restored before the import, nobody remembers. That is [still open](a-restore-forgets-whose-keys-a-home-awaits.md).
+**Restores.** At first the notes were in no backup, so a restored home forgot an old one that was gone. [Backups now have them](a-restore-forgets-whose-keys-a-home-awaits.md).

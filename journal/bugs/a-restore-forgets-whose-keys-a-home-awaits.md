@@ -1,29 +1,33 @@
-# A restore forgets whose keys a home awaits
+# A restore forgot whose keys a home awaits
 
-**Still open.** North was the key home, charged an invoice, and was destroyed. South was made the home, and [waited for north's keys](a-key-ran-again-at-its-new-home.md). South was then restored, and charged the invoice again.
-`node.TestARestoredHomeStillWaitsForTheKeysOfOneThatIsGone` shows it, and is expected to fail.
+**The bug.** North was the key home, charged an invoice, and was destroyed. South was made the home, and [waited for north's keys](a-key-ran-again-at-its-new-home.md). South was then restored, and charged the invoice again.
+`node.TestARestoredHomeStillWaitsForTheKeysOfOneThatIsGone` showed it.
 
-**The cause.** The wait is in each server's `key-uses` file, which no backup has. A site that lives tells of its uses again, but one that is gone cannot.
-By the code, an import that was completed after the backup is lost in the same way. No test shows that.
+**The cause.** The wait is in each server's `key-uses` file, which no backup had. A site that lives tells of its uses again, but one that is gone cannot. An import that was completed after the backup was lost in the same way.
 
 **Two wrong guesses.**
 
-- That the open loss guards it. Claims do wait for `tessel loss close`. But that asked only for keys seen since the backup, and refuses another site's. The test's operator says truly that there are none, and the key runs twice.
-- That no system can tell. The test's backup is taken while south knows of the wait. Only a backup from before south ever accepted north cannot know.
-
-**What was done.** The command's help, the runbook and the manual now say to import the old home's keys before closing the loss. That works: `node.TestARestoredHomeRepeatsNoKeyThatIsImportedBeforeTheLossIsClosed`. A form in which the key was claimed before the backup passed too, and was left out for its cost.
-It is a remedy and no fix, since nothing stops an operator who forgets.
+- That the open loss guards it. Claims do wait for `tessel loss close`. But that asks only for keys seen since the backup, and refuses another site's. The test's operator says truly that there are none, and the key ran twice.
+- That no system can tell. The test's backup is taken while south knows of the wait. Only a backup from before north last began cannot know.
 
 | Option | Outcome |
 | --- | --- |
-| Every restored home waits for `keys import --complete` | Safe with any backup. But there is no site to name, and it adds a step to each restore of each home, nearly always for nothing. `node.TestAKeyHomeThatWasAcceptedNeedsNoOtherSiteUntilItIsRestored` expects none. Not built. |
+| Tell operators to import the old home's keys before closing the loss | It works, but nothing stops one who forgets. It stays for the backups that cannot tell. |
+| Every restored home waits for `keys import --complete` | Safe with any backup. But there is no site to name, and it adds a step to each restore of each home, nearly always for nothing. Not built. |
 | Wait only if the restored home has no other site | It misses a cluster of three that has lost one. Not built. |
 | Take the other sites' notes of third sites | It helps only while a third site lives. Not built. |
-| Put the notes in the backup | The design to build. It changes the stored format, and needs tests of each way to restore, so it is no small fix. |
+| Put the notes in the manifest | A continuous backup writes that once an hour, so its points would miss a home that began since. Not built. |
+| Put the notes in each cut | Chosen. Files, single backups in an archive and continuous ones all end at a cut, so there is one path. |
 
-**The design.**
+**The fix.** `Cut.key_uses` is read just before the cut, so a backup never says "imported" of keys that it lacks. A restore writes `key-uses`, and the other servers take it from there. A cut without the field restores as before.
+The cost is about 40 bytes in each cut for each site and action, and nothing on a site that has always been alone. A restored home also no longer asks again for an import that its backup has.
 
-1. A backup carries `pb.KeyUses`, once the upgrade is finished. Read them before the cut, so that a backup never says "imported" of keys that it lacks.
-2. A restore writes them to `key-uses`. The site's other servers take them as they do now, and `--complete` ends the wait as before.
-3. Let each site keep what others say of third sites' beginnings too, but never of their imports.
-4. A backup from before the old home was accepted still knows nothing. Give that case a row in the failure model, and keep the manual's step for it.
+**That was not enough, twice.** Both were found by reading, and then shown by a test that failed with the notes in the backup.
+
+- A server that came back empty, heard of the import, and then left for the restored site brought "imported" along. The greater number counts, so it ended the wait for all. It now forgets its imports as it leaves (`node.TestAServerThatLeavesForARestoredSiteBringsNoImportAlong`).
+- Restored servers know the uses, but not the names of their homes until a host says them. They save those before they announce the wait, and a worker could release first. With several sites a host waits for that announcement anyway. On a site that is alone, hosts are now told the uses and compare for themselves (`node.TestAWorkerThatIsQuickerThanItsRestoredServersWaitsForTheKeysToo`). Tractors run the same check, with no test of their own.
+
+**What is left.**
+
+- A backup from before the old home last began cannot know of it. Nor can one from before `upgrade finish`, since a site writes no new field until then. The failure model has the row, and the manual the step.
+  Version 6 should skip the field, as it does the manifest's addresses, so writing it before the finish would close the second case. That was not tried.

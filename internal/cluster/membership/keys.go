@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -79,5 +80,17 @@ func (v *View) joinKeyRules() *pb.KeyRules {
 			}
 		}
 	}
+	if !joined.SeveralSites {
+		joined.Uses = v.unimportedUses()
+	}
 	return joined
+}
+
+// unimportedUses has one for each site and place, in a fixed order.
+func (v *View) unimportedUses() []*pb.KeyUse {
+	uses := slices.DeleteFunc(slices.Collect(v.KeyUses()), func(use *pb.KeyUse) bool { return use.Begun <= use.Imported })
+	slices.SortFunc(uses, func(a, b *pb.KeyUse) int {
+		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Place, b.Place), cmp.Compare(b.Begun, a.Begun), cmp.Compare(a.Imported, b.Imported))
+	})
+	return slices.CompactFunc(uses, func(a, b *pb.KeyUse) bool { return a.Site == b.Site && a.Place == b.Place })
 }

@@ -547,8 +547,10 @@ func (x *LogEntries) GetBatches() [][]byte {
 type Cut struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All that was saved before this is in the cut.
-	Taken         *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=taken,proto3" json:"taken,omitempty"`
-	Shards        []*ShardReport         `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Taken  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=taken,proto3" json:"taken,omitempty"`
+	Shards []*ShardReport         `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Who had used keys, as known just before the cut. So the cut has all that these call imported.
+	KeyUses       []*KeyUse `protobuf:"bytes,3,rep,name=key_uses,json=keyUses,proto3" json:"key_uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +595,13 @@ func (x *Cut) GetTaken() *timestamppb.Timestamp {
 func (x *Cut) GetShards() []*ShardReport {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *Cut) GetKeyUses() []*KeyUse {
+	if x != nil {
+		return x.KeyUses
 	}
 	return nil
 }
@@ -1494,7 +1503,7 @@ var File_tessel_cluster_backup_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dtessel/cluster/timeline.proto\x1a\x15tessel/v1/since.proto\"\xf1\x02\n" +
+	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x1dtessel/cluster/timeline.proto\x1a\x15tessel/v1/since.proto\"\xf1\x02\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -1526,10 +1535,11 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"&\n" +
 	"\n" +
 	"LogEntries\x12\x18\n" +
-	"\abatches\x18\x01 \x03(\fR\abatches\"l\n" +
+	"\abatches\x18\x01 \x03(\fR\abatches\"\xa5\x01\n" +
 	"\x03Cut\x120\n" +
 	"\x05taken\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x123\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\"\x8f\x02\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\x127\n" +
+	"\bkey_uses\x18\x03 \x03(\v2\x16.tessel.cluster.KeyUseB\x04\xf8\xf3(\aR\akeyUses\"\x8f\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x1a\n" +
@@ -1664,7 +1674,8 @@ var file_tessel_cluster_backup_proto_goTypes = []any{
 	(*BackupOrder)(nil),           // 14: tessel.cluster.BackupOrder
 	(*BackupReport)(nil),          // 15: tessel.cluster.BackupReport
 	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*Moment)(nil),                // 17: tessel.cluster.Moment
+	(*KeyUse)(nil),                // 17: tessel.cluster.KeyUse
+	(*Moment)(nil),                // 18: tessel.cluster.Moment
 }
 var file_tessel_cluster_backup_proto_depIdxs = []int32{
 	16, // 0: tessel.cluster.Manifest.taken:type_name -> google.protobuf.Timestamp
@@ -1677,24 +1688,25 @@ var file_tessel_cluster_backup_proto_depIdxs = []int32{
 	11, // 7: tessel.cluster.LogPart.through:type_name -> tessel.cluster.CopyMark
 	16, // 8: tessel.cluster.Cut.taken:type_name -> google.protobuf.Timestamp
 	7,  // 9: tessel.cluster.Cut.shards:type_name -> tessel.cluster.ShardReport
-	17, // 10: tessel.cluster.ShardReport.moment:type_name -> tessel.cluster.Moment
-	11, // 11: tessel.cluster.BackupProgress.marks:type_name -> tessel.cluster.CopyMark
-	6,  // 12: tessel.cluster.BackupProgress.cut:type_name -> tessel.cluster.Cut
-	10, // 13: tessel.cluster.BackupProgress.parts:type_name -> tessel.cluster.BackupPart
-	16, // 14: tessel.cluster.BackupSummary.taken:type_name -> google.protobuf.Timestamp
-	16, // 15: tessel.cluster.BackupSummary.known_until:type_name -> google.protobuf.Timestamp
-	16, // 16: tessel.cluster.BackupSummary.lost_after:type_name -> google.protobuf.Timestamp
-	12, // 17: tessel.cluster.BackupList.backups:type_name -> tessel.cluster.BackupSummary
-	0,  // 18: tessel.cluster.BackupOrder.stage:type_name -> tessel.cluster.BackupOrder.Stage
-	11, // 19: tessel.cluster.BackupOrder.after:type_name -> tessel.cluster.CopyMark
-	7,  // 20: tessel.cluster.BackupReport.shards:type_name -> tessel.cluster.ShardReport
-	11, // 21: tessel.cluster.BackupReport.mark:type_name -> tessel.cluster.CopyMark
-	4,  // 22: tessel.cluster.BackupReport.log:type_name -> tessel.cluster.LogPart
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 10: tessel.cluster.Cut.key_uses:type_name -> tessel.cluster.KeyUse
+	18, // 11: tessel.cluster.ShardReport.moment:type_name -> tessel.cluster.Moment
+	11, // 12: tessel.cluster.BackupProgress.marks:type_name -> tessel.cluster.CopyMark
+	6,  // 13: tessel.cluster.BackupProgress.cut:type_name -> tessel.cluster.Cut
+	10, // 14: tessel.cluster.BackupProgress.parts:type_name -> tessel.cluster.BackupPart
+	16, // 15: tessel.cluster.BackupSummary.taken:type_name -> google.protobuf.Timestamp
+	16, // 16: tessel.cluster.BackupSummary.known_until:type_name -> google.protobuf.Timestamp
+	16, // 17: tessel.cluster.BackupSummary.lost_after:type_name -> google.protobuf.Timestamp
+	12, // 18: tessel.cluster.BackupList.backups:type_name -> tessel.cluster.BackupSummary
+	0,  // 19: tessel.cluster.BackupOrder.stage:type_name -> tessel.cluster.BackupOrder.Stage
+	11, // 20: tessel.cluster.BackupOrder.after:type_name -> tessel.cluster.CopyMark
+	7,  // 21: tessel.cluster.BackupReport.shards:type_name -> tessel.cluster.ShardReport
+	11, // 22: tessel.cluster.BackupReport.mark:type_name -> tessel.cluster.CopyMark
+	4,  // 23: tessel.cluster.BackupReport.log:type_name -> tessel.cluster.LogPart
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_backup_proto_init() }
@@ -1702,6 +1714,7 @@ func file_tessel_cluster_backup_proto_init() {
 	if File_tessel_cluster_backup_proto != nil {
 		return
 	}
+	file_tessel_cluster_key_rules_proto_init()
 	file_tessel_cluster_timeline_proto_init()
 	file_tessel_cluster_backup_proto_msgTypes[1].OneofWrappers = []any{
 		(*BackupRecord_State)(nil),

@@ -34,7 +34,7 @@ type KeyRules struct {
 	AwaitedSites map[string]string `protobuf:"bytes,4,rep,name=awaited_sites,json=awaitedSites,proto3" json:"awaited_sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For each name whose home is this site: the sites whose keys under it have yet to be imported, in words.
 	UnimportedSites map[string]string `protobuf:"bytes,5,rep,name=unimported_sites,json=unimportedSites,proto3" json:"unimported_sites,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// What this server knows of who has used keys. Hosts are not told.
+	// What this server knows of who has used keys. Hosts are told those that are not imported, and only if there is no other site.
 	Uses          []*KeyUse `protobuf:"bytes,6,rep,name=uses,proto3" json:"uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

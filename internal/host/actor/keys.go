@@ -78,6 +78,9 @@ func (a *Subject) keyIsBarred(c *tesselv1.Commitment, action *kinds.Action) bool
 	if why == "" && len(rules.GetUnimportedSites()) > 0 {
 		why = whyUnimported(rules, action.System.KeyNames(a.Kind.Name(), action.Names[0]))
 	}
+	if home := action.System.KeyHome; why == "" && len(rules.GetUses()) > 0 && home == siteOf(a.ID) {
+		why = whyUsedElsewhere(rules, action.System.KeyNames(a.Kind.Name(), action.Names[0]), home)
+	}
 	if why != "" {
 		a.noteUnperformed(c, why)
 		a.lookAgainIn(calls.Recheck)
@@ -105,6 +108,19 @@ func whyUnimported(rules *pb.KeyRules, names []string) string {
 		if sites := rules.UnimportedSites[name]; sites != "" {
 			first, _, _ := strings.Cut(sites, ",")
 			return fmt.Sprintf("this site is now the key home of %s, and %s may have used its keys; list those, and run tessel keys import FILE --from-site %s --complete", name, sites, first)
+		}
+	}
+	return ""
+}
+
+// whyUsedElsewhere holds keys back until the servers have heard that their site is the home. Restored ones know only the uses.
+func whyUsedElsewhere(rules *pb.KeyRules, names []string, home string) string {
+	for _, name := range names {
+		place := kind.System{Name: name}.Place()
+		for _, use := range rules.Uses {
+			if use.Place == place && use.Site != home {
+				return fmt.Sprintf("%s may have used the keys of %s; once a server or worker names this site as their home, list those, and run tessel keys import FILE --from-site %[1]s --complete", use.Site, name)
+			}
 		}
 	}
 	return ""

@@ -27,7 +27,9 @@ type Reader struct {
 	Removed, Addresses []string
 	// LastLoss is the time of the latest restore or abandonment that the site is known to have had, in Unix milliseconds.
 	LastLoss int64
-	frames   *frameReader
+	// KeyUses are the cut's, once the backup has been read.
+	KeyUses []*pb.KeyUse
+	frames  *frameReader
 	// forkedUnixMS and drillOf are the manifest's.
 	forkedUnixMS int64
 	drillOf      string
@@ -112,7 +114,7 @@ func (r *Reader) untilCut(use func(*pb.BackupRecord) error) (*pb.Cut, error) {
 		case len(cut.Shards) != int(r.Summary.Shards) || cut.Taken.CheckValid() != nil:
 			err = errOutOfOrder
 		case r.frames.offset >= end:
-			r.Summary.Taken = cut.Taken
+			r.Summary.Taken, r.KeyUses = cut.Taken, cut.KeyUses
 			return cut, nil
 		}
 		if err != nil {

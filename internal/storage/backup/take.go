@@ -51,6 +51,8 @@ type Config struct {
 	// Period is that after which history expires, or 0. The continuous backup reaches back for half of it at most.
 	Period   time.Duration
 	AskShard func(context.Context, uint32, *pb.Query) (*pb.Answer, error)
+	// KeyUses returns all that the site's servers know of who has used keys.
+	KeyUses func() []*pb.KeyUse
 	// WentBack is as in replica.Outside.
 	WentBack func(evidence string, at time.Time) bool
 	Clock    env.Clock

@@ -1,0 +1,178 @@
+package node_test
+
+import (
+	"bytes"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/storage/backup"
+)
+
+// restoreWithWorker replaces a site with a backup, and leaves the loss open.
+func restoreWithWorker(site *nodetest.Site, file []byte) {
+	site.Restore(file)
+	site.Start(site.Name + "-worker")
+	site.AllowUndated()
+}
+
+// requireWaitForNorth checks that a restored south starts nothing until it has north's keys, and then only what is new.
+func (b *billing) requireWaitForNorth(t *testing.T, south *nodetest.Site) {
+	south.CloseLoss() // No system has seen a key since the backup.
+	b.billIn(t, south, invoice)
+	b.billIn(t, south, "second")
+	require.EqualValues(t, 1, b.charges.Load(), "the restored home ran a key before it had the old one's")
+	require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
+	require.EqualValues(t, 2, b.charges.Load(), "only the second key is new")
+}
+
+func TestARestoredHomeRepeatsNoKeyThatIsImportedBeforeTheLossIsClosed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBilling()
+		south := b.afterNorthIsGone(t)
+		restoreWithWorker(south, south.Backup())
+		b.billIn(t, south, invoice)
+		b.billIn(t, south, "second")
+		require.EqualValues(t, 1, b.charges.Load(), "a key ran while the loss was open")
+
+		require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
+		require.EqualValues(t, 1, b.charges.Load(), "a key ran while the loss was open")
+		south.CloseLoss()
+		time.Sleep(10 * time.Second)
+		require.EqualValues(t, 2, b.charges.Load(), "only the second key is new")
+	})
+}
+
+func TestARestoredHomeStillWaitsForTheKeysOfOneThatIsGone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBilling()
+		south := b.afterNorthIsGone(t)
+		restoreWithWorker(south, south.Backup())
+		b.requireWaitForNorth(t, south)
+	})
+}
+
+func TestAHomeRestoredFromBeforeAnImportWaitsForItAgain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBilling()
+		south := b.afterNorthIsGone(t)
+		file := south.Backup()
+		require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
+		restoreWithWorker(south, file)
+		b.requireWaitForNorth(t, south)
+	})
+}
+
+func TestAContinuousBackupSaysWhoseKeysItLacksAtEachPoint(t *testing.T) {
+	t.Parallel()
+	for _, imported := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			b, objects := newBilling(), fault.NewArchive(1)
+			south := b.afterNorthIsGone(t, func(cfg *node.Config) { cfg.Archive, cfg.ContinuousBackup = objects, true })
+			time.Sleep(10 * time.Second)
+			if !imported {
+				objects.Set(fault.ArchiveFaults{Fail: 1})
+			}
+			require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
+			time.Sleep(4 * time.Second)
+			south.Kill(south.Servers()...)
+			objects.Set(fault.ArchiveFaults{})
+			south.RestoreFrom(objects, "")
+			south.Start("south-worker")
+			south.AllowUndated()
+			if !imported {
+				b.requireWaitForNorth(t, south)
+				return
+			}
+			south.CloseLoss()
+			b.billIn(t, south, invoice)
+			require.EqualValues(t, 1, b.charges.Load(), "an imported key ran")
+			b.billIn(t, south, "second")
+			require.EqualValues(t, 2, b.charges.Load(), "the home waits for keys that its backup has")
+		})
+	}
+}
+
+func TestAWorkerThatIsQuickerThanItsRestoredServersWaitsForTheKeysToo(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var slow atomic.Bool
+		b := newBilling()
+		south := b.afterNorthIsGone(t, func(cfg *node.Config) {
+			cfg.Env.FS = errorfs.Wrap(cfg.Env.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if slow.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "key-homes") {
+					time.Sleep(time.Second)
+				}
+				return nil
+			}))
+		})
+		south.Restore(south.Backup())
+		south.CloseLoss()
+		south.AllowUndated()
+		slow.Store(true)
+		south.Start("south-worker")
+		b.billIn(t, south, invoice)
+		require.EqualValues(t, 1, b.charges.Load(), "the worker ran a key before the servers knew its home")
+	})
+}
+
+func TestAServerThatLeavesForARestoredSiteBringsNoImportAlong(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBilling()
+		south := b.afterNorthIsGone(t)
+		file := south.Backup()
+		require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
+
+		// The first server comes back empty, and hears of the import from one that cannot give it a copy.
+		south.Kill(south.Servers()...)
+		delete(south.Disks, "south1")
+		south.Start("south1", "south2")
+		time.Sleep(3 * time.Second)
+		south.Kill("south2")
+		delete(south.Disks, "south2")
+		delete(south.Disks, "south3")
+		south.Kill("south1")
+		require.NoError(t, south.TryRestore("south3", file))
+		south.Restored = true
+		south.Start("south1", "south3")
+		time.Sleep(3 * time.Second)
+		south.Start("south2")
+		south.AwaitHealth()
+		south.Start("south-worker")
+		south.AllowUndated()
+		b.requireWaitForNorth(t, south)
+	})
+}
+
+func TestABackupHasKeyUsesOnlyOnceTheUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		sites := newBilling().twoSites(t, map[string]string{"north": "north", "south": "north"})
+		south := sites["south"].UnfinishedAt(version.Previous)
+		south.Found().Start("south-worker")
+		time.Sleep(3 * time.Second)
+		uses := func() []*pb.KeyUse {
+			from, err := backup.Open(t.Context(), bytes.NewReader(south.Backup()))
+			require.NoError(t, err)
+			require.NoError(t, from.Skim())
+			return from.KeyUses
+		}
+		require.Empty(t, uses())
+		south.Finish()
+		require.NotEmpty(t, uses())
+	})
+}
