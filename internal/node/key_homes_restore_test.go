@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -155,6 +156,35 @@ func TestAServerThatLeavesForARestoredSiteBringsNoImportAlong(t *testing.T) {
 		south.Start("south-worker")
 		south.AllowUndated()
 		b.requireWaitForNorth(t, south)
+	})
+}
+
+func TestAHomeWaitsAgainForAnImportThatAnAbandonmentMayHaveLost(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBilling()
+		south := b.afterNorthIsGone(t)
+		south.AwaitHealth()
+		south.Kill("south3")
+		require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
+
+		// The third server hears of the import, and gets none of its keys.
+		south.Kill(south.Servers()...)
+		require.NoError(t, vfs.CopyAcrossFS(south.Disks["south1"], "/data/key-uses", south.Disks["south3"], "/data/key-uses"))
+		south.Start("south3")
+		awaitProblem(south, "no leader")
+		time.Sleep(5 * time.Second)
+		_, err := abandon(t, south, true, "south1", "south2")
+		require.NoError(t, err)
+		south.Start("south-worker")
+		time.Sleep(5 * time.Second)
+		south.AllowUndated()
+		b.requireWaitForNorth(t, south)
+
+		south.Start("south1", "south2")
+		south.AwaitHealth()
+		b.billIn(t, south, "third")
+		require.EqualValues(t, 3, b.charges.Load(), "one abandonment asked for the keys twice")
 	})
 }
 

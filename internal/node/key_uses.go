@@ -109,6 +109,17 @@ func (u *keyUses) hear(view *membership.View, guests []*lifetime) {
 	}
 }
 
+// doubtImports counts other sites' uses as begun again at an abandonment, since a survivor may have heard of an import and lack its keys.
+func (u *keyUses) doubtImports(own string, abandonedMS int64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for user, use := range u.known {
+		if user.site != own {
+			u.known[user] = keyUse{max(use.begun, abandonedMS), use.imported}
+		}
+	}
+}
+
 // noteUsers notes who may run keys by the rules that this server is about to announce. Hosts of version 6 heeded none.
 func (u *keyUses) noteUsers(view *membership.View, rules *pb.KeyRules, own string, site *pb.SiteMap, nowMS int64) {
 	running, barred := map[keyUser]bool{}, map[uint64]bool{}

@@ -144,6 +144,7 @@ func (n *lifetime) compareKeyHomes(ctx context.Context, memory keyMemory) {
 		news = memory.accepted.hear(n.visits.all(), memory.homes[site], site) || news
 		news = len(n.otherSites()) > 0 && memory.performed.hear(view) || news
 		n.keyUses.hear(view, n.visits.all()) // After the acceptances, so that none is heard without its site's uses.
+		n.keyUses.doubtImports(site, view.Heard[n.cfg.Name].GetAbandonments().Last())
 		rules, siteMap := n.keyRules(memory, said), n.maps.Map()
 		if rules != nil {
 			rules.AcceptedHomes = memory.acceptable(rules.ForeignHomes, view, site)
