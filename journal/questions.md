@@ -106,7 +106,7 @@ That run had no stale questions. The dispatcher first refused all of those in on
 ## What to do first
 
 1. A question that is unanswered long past its time shows only in `describe`. Its asker's due time shows the delay, but nothing lists a dispatcher that has lost the `Question`, and no operator can end it.
-2. What a retired subject turns back is lost if the shard that took it is abandoned, or that site is restored after 4 MiB of later deliveries. A question then times out, but a reply is not returned. [The design of a fix](two-open-bugs-after-a-loss.md#a-returned-reply-is-lost) is written.
+2. A refusal from a retired subject is lost if the shard that took it is abandoned, or that site is restored after 4 MiB of later deliveries. The question then times out. A returned reply [is sent again](bugs/a-returned-reply-was-lost.md), and that file says what is left.
 3. A receiver is not told of a timeout or a withdrawal, so a job that asks again and again leaves a question each time. Replacing an asker's earlier one is the application's to do.
 
 ## Every pair

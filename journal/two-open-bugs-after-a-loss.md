@@ -1,35 +1,13 @@
 # Two open bugs after a loss
 
-Each has a test that is expected to fail. Neither is fixed. The options below come from reading the code: none was built, so none has numbers.
+The first is fixed. The second has a test that is expected to fail. Its options come from reading the code: none was built, so none has numbers.
 
 ## A returned reply is lost
 
-A dispatcher grants a tractor to a job that has timed out and retired. The job's shard turns the reply back, and the dispatcher frees the tractor.
-An abandonment then loses the dispatcher's last step. It has the grant again, and never hears the return. The tractor idles for good, and nothing shows it.
-
-My first guess was that this is what a loss may take from any message. It is not.
-`node.TestAReplyThatARetiredAskerTurnedBackOutlastsAnAbandonment` loses a plain message beside the return, and that one comes again, from its sender's journal.
-No journal has the return, so `noteUnkept` leaves it out.
-
+My first guess was that this is what a loss may take from any message. It is not: the test loses a plain message beside the return, and that one comes again.
 The first note on this named the asker's shard. For a reply it is the replier's that counts. An asker that loses a refusal only waits for its timeout.
-A restore of the replier's site takes the same path once the return has left the 4 MiB that are kept. That case has no test.
 
-| Option | Against |
-| --- | --- |
-| Put the whole item in the queue's `UnkeptRow`, as a stretch of one | It is a few lines, with no new field. But a reply may have 1 MiB, and the row is rewritten at each delivery. Nothing deletes that row, so the reply's data would outlast its expiry. |
-| Keep it without its data | `OnReturned` needs the reply to know what to free. |
-| Append it to the retired subject's journal | A retired journal's last entry is final, for readers, sealing and expiry. |
-| The replier sends its replies again | The asker's marks drop them, and must: it cannot tell which of them it took before it retired. |
-| **A row for each returned reply** | A new table, and a rule for its expiry |
-
-The design:
-
-1. `noteUnkept` writes each item with `Answer.Returned` under its sender, receiver and place, whole and with its echo. Refusals stay out, since a retired dispatcher may send any number, and a timeout stands in for each.
-2. `Gaps` pages through those rows. `closeGap` delivers those that the receiver's marks lack after the journal's stretches, which is their order, with `FirstSentIn` and `LostSinceUnixMs` as `resend` sets them. They stay out of the stretches, for [the reason given before](questions.md#answering-for-a-retired-subject).
-3. A row goes when history of its age expires. It needs its own date, since it may be much younger than the last entry.
-4. Only a question makes such a row, so it needs no gate but format 7.
-
-Test it with a restore of either site and of both, a discard, and expiry. A false return is worse than a lost one, since it lends a tractor twice.
+The design written here was a row for each returned reply. That alone would have made false returns. [The bug's file](bugs/a-returned-reply-was-lost.md) has the options and the fix.
 
 ## Stopped work stays open
 
@@ -51,4 +29,4 @@ The mark can be added later, to spare the ruling.
 
 ## What to do first
 
-The returned reply, since it is a loss.
+The doubt for stopped work.

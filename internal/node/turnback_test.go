@@ -1,19 +1,24 @@
 package node_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // The plain message shows what an abandonment of its receiver's servers does not lose.
 func TestAReplyThatARetiredAskerTurnedBackOutlastsAnAbandonment(t *testing.T) {
 	longtest.Only(t)
-	knownbug.Expect(t, "the returned reply is lost")
 	withClerks(t, nil, func(t *testing.T, east, west *clerksSite) {
 		east.write(memo{westClerk, "later", time.Second})
 		require.Equal(t, []string{"later: timeout"}, east.notes())
@@ -43,5 +48,100 @@ func TestAReplyThatARetiredAskerTurnedBackOutlastsAnAbandonment(t *testing.T) {
 		notes := west.notes()
 		require.Contains(t, notes, "plain")
 		require.ElementsMatch(t, want, notes, "the returned reply is lost")
+	})
+}
+
+// retireAsking leaves the west clerk with an open question, whose asker has retired.
+func retireAsking(east *clerksSite) {
+	east.write(memo{westClerk, "later", time.Second})
+	require.Equal(east.T, []string{"later: timeout"}, east.notes())
+	east.write(memo{eastClerk, "last", 0})
+	time.Sleep(time.Second)
+}
+
+// replyUnheard returns a backup that has the west clerk's reply, and not its return.
+func replyUnheard(east, west *clerksSite) (restore func()) {
+	eastward := east.Servers()
+	east.Kill(eastward...)
+	west.write(memo{Text: "T-17"})
+	restore = west.backUp()
+	east.Start(eastward...)
+	time.Sleep(10 * time.Second)
+	return restore
+}
+
+func (s *clerksSite) backUp() (restore func()) {
+	backup := s.Backup()
+	return func() {
+		s.Restore(backup)
+		s.client = s.Client()
+		time.Sleep(5 * time.Second)
+	}
+}
+
+// crowdOut sends so much from the east clerk's shard that it keeps no earlier delivery.
+func crowdOut(east *clerksSite) {
+	neighbour := *east
+	for neighbour.clerk += "x"; subject.Shard(neighbour.clerk, nodetest.Shards) != subject.Shard(eastClerk, nodetest.Shards); {
+		neighbour.clerk += "x"
+	}
+	for i := range 5 {
+		neighbour.write(memo{fmt.Sprint("west/clerk/filler-", i), strings.Repeat("x", 900<<10), 0})
+	}
+	time.Sleep(5 * time.Second)
+	require.Zero(east.T, neighbour.describe().UndeliveredCount)
+}
+
+func (s *clerksSite) held() *tesselv1.Parked {
+	parked := s.describe().Parked
+	require.Len(s.T, parked, 1)
+	require.True(s.T, refusal.Is(parked[0].Failure, refusal.MayRepeat))
+	return parked[0]
+}
+
+var returnedOnce = []string{"later", "T-17 returned as retired"}
+
+func TestAReturnThatIsNoLongerKeptOutlastsRestoresOfItsReceiverAndOfBothSites(t *testing.T) {
+	longtest.Only(t)
+	withClerks(t, nil, func(t *testing.T, east, west *clerksSite) {
+		retireAsking(east)
+		restoreWest := replyUnheard(east, west)
+		crowdOut(east)
+		restoreEast := east.backUp()
+		for _, restore := range []func(){restoreWest, restoreEast, restoreWest} {
+			restore()
+			require.Equal(t, returnedOnce, west.notes())
+			d := west.describe()
+			require.Zero(t, d.ParkedCount)
+			require.True(t, slices.ContainsFunc(d.Recent, func(e *tesselv1.JournalEntry) bool { return e.Entry.EchoMs > 0 }))
+		}
+	})
+}
+
+func TestTheReturnOfAReplyThatARestoreLostAwaitsARuling(t *testing.T) {
+	longtest.Only(t)
+	withClerks(t, nil, func(t *testing.T, east, west *clerksSite) {
+		retireAsking(east)
+		restore := west.backUp()
+		west.write(memo{Text: "T-17"})
+		require.Equal(t, returnedOnce, west.notes())
+		restore()
+		require.Equal(t, []string{"later"}, west.notes())
+		require.Contains(t, west.held().Failure.Reason, "a reply whose step may have been lost")
+	})
+}
+
+func TestAReplyThatARestoredAskerTurnsBackAgainAwaitsARuling(t *testing.T) {
+	longtest.Only(t)
+	withClerks(t, nil, func(t *testing.T, east, west *clerksSite) {
+		retireAsking(east)
+		restore := east.backUp()
+		west.write(memo{Text: "T-17"})
+		require.Equal(t, returnedOnce, west.notes())
+		restore()
+		require.Equal(t, returnedOnce, west.notes())
+		_, err := west.client.API().RetryParked(t.Context(), &tesselv1.RetryParkedRequest{Subject: westClerk, Id: west.held().Id})
+		require.NoError(t, err)
+		require.Len(t, west.notes(), len(returnedOnce)+1, "the operator has the last word")
 	})
 }

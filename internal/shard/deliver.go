@@ -144,11 +144,15 @@ func (m *Machine) takeMessages(q queue, front *pb.OutboxItems) (count int, full 
 			if full != nil {
 				break
 			}
+			var doubt *tesselv1.Refusal
+			if outboxItem.Reply != nil {
+				doubt = m.doubtOfReturn(h, to, outboxItem)
+			}
 			switch {
-			case h.Retired && m.outboxes.turnBack(h, item):
+			case h.Retired && m.outboxes.turnBack(h, item, outboxItem):
 				dropped = true
-			case mayRepeat && !h.Retired:
-				in.holdForRuling(item)
+			case (mayRepeat || doubt != nil) && !h.Retired:
+				in.holdForRuling(item, cmp.Or(doubt, errMayRepeat))
 			default:
 				in.take(item)
 			}

@@ -259,6 +259,7 @@ func (m *Machine) raiseFloor(e *pb.Expire) *tesselv1.Refusal {
 	m.changeExpiry(func(row *pb.ExpiryRow) {
 		row.Floor, row.LastHash, row.SealedUnixMs, row.Open = e.Span.CloneVT(), slices.Clone(e.LastHash), sealed, nil
 	})
+	m.outboxes.expireReturns(returnsPerCut)
 	return nil
 }
 

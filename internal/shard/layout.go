@@ -85,6 +85,9 @@ const (
 	unreadTable table = 'Q' // another site, subject whose journal the search could not read →
 	cutsTable   table = 'l' // subject → Marks: where its journal went on after each forced recovery
 
+	returnTable     table = ')' // retired subject, receiver, position, index → OutboxItem: a reply that it turned back, once that is not kept
+	returnDateTable table = '*' // when it did so, the key of that row →
+
 	unprovenTable table = 'h' // subject → OutboxItem: its first unproven entry, until the marking makes a cut of that; subject, id of a commitment that those cancelled →
 
 	archivedTable table = 'Z' // → how many of the first segments are in the archive; site id → 1, once that site has marked its archive; and the marks of a loss → 1

@@ -186,12 +186,12 @@ var errMayRepeat = refusal.New(refusal.MayRepeat,
 	"the sender lost steps in a restore or an abandonment, and may have sent this message before; retry it by its id if it is new, and otherwise discard it")
 
 // holdForRuling parks an item with no try to come. Its sender's later items wait behind it.
-func (in *intake) holdForRuling(item *tesselv1.InboxItem) {
+func (in *intake) holdForRuling(item *tesselv1.InboxItem, why *tesselv1.Refusal) {
 	in.parked, in.counted = true, true
 	in.take(item)
 	sender := SenderOf(item)
 	row := in.m.parked(in.h, sender, item.Sequence)
-	row.Failure, row.Since = errMayRepeat, timestamppb.New(time.UnixMilli(in.m.wallUnixMS))
+	row.Failure, row.Since = why, timestamppb.New(time.UnixMilli(in.m.wallUnixMS))
 	in.m.parking.writeParked(in.h, sender, row)
 }
 

@@ -45,7 +45,8 @@ func (m *Machine) checkExchangeable(h *head) *tesselv1.Refusal {
 }
 
 // turnBack answers for a retired subject, if the item is a question or an answer, and reports whether it is. The caller saves the head.
-func (ob *outboxStore) turnBack(h *head, item *tesselv1.InboxItem) bool {
+// came is the outbox item that brings it, or nil if it had been waiting.
+func (ob *outboxStore) turnBack(h *head, item *tesselv1.InboxItem, came *pb.OutboxItem) bool {
 	message := item.GetMessage()
 	if !IsExchanged(message) {
 		return false
@@ -53,9 +54,14 @@ func (ob *outboxStore) turnBack(h *head, item *tesselv1.InboxItem) bool {
 	// The asker may have taken the first of a repeated reply, and its sender must not free what that granted.
 	if back := TurnBack(message, Retired(h.subject)); back != nil && (!message.MayRepeat || message.Question != nil) {
 		d := &draft{head: h, entry: &tesselv1.Entry{Position: h.position}}
-		d.send(toSubject, back.To, firstTurnedBack+int(h.rare().TurnedBack), &pb.OutboxItem{
-			Content: &pb.OutboxItem_Message{Message: back}, EchoMs: item.EchoMs, EchoUntilUnixMs: item.EchoUntilUnixMs,
-		})
+		outboxItem := &pb.OutboxItem{Content: &pb.OutboxItem_Message{Message: back}, EchoMs: item.EchoMs, EchoUntilUnixMs: item.EchoUntilUnixMs}
+		if back.Answer.Returned != nil {
+			if came == nil {
+				came = ob.cameWith(h.subject, message)
+			}
+			outboxItem.Reply = &pb.OutboxItem{Position: came.Position, Era: came.Era, Leaps: came.Leaps}
+		}
+		d.send(toSubject, back.To, firstTurnedBack+int(h.rare().TurnedBack), outboxItem)
 		h.rare().TurnedBack++
 		ob.commitOutboxItems(d)
 	}

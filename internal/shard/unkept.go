@@ -10,6 +10,7 @@ import (
 // A delivery that is not kept, as none is within a site, is still in its sender's journal. One row for each queue says where.
 // When the receiver's site is restored or its shard is forced, the queue has a gap: it waits until the shard's leader has asked
 // for the receiver's marks, and sent from the journal what the receiver lacks. For deliveries from before format 4, see search.go.
+// For those that no journal has, see returns.go.
 
 func (v *view) unkept(q queue) *pb.UnkeptRow { return read[pb.UnkeptRow](v, q.key(unkeptTable)) }
 
@@ -24,6 +25,8 @@ func (ob *outboxStore) noteUnkept(q queue, delivery []*pb.OutboxItem, site *pb.S
 	for _, outboxItem := range delivery {
 		if outboxItem.Index < firstTurnedBack { // No journal has any other.
 			row.Stretches = stretchTo(row.Stretches, outboxItem)
+		} else {
+			ob.keepReturn(q, outboxItem)
 		}
 	}
 	ob.write(q.key(unkeptTable), row)

@@ -103,6 +103,9 @@ func (c *outboxRelay) closeGap(ctx context.Context, gap shard.Gap) error {
 			return err
 		}
 	}
+	if err := c.resendReturns(ctx, gap, asked.Marks); err != nil {
+		return err
+	}
 	c.lost.forget(e.From, e.GetTo())
 	for c.held() && ctx.Err() == nil { // A backup's copy of the receiver may be from before these deliveries.
 		syncx.Sleep(ctx, holdPoll)
@@ -128,10 +131,6 @@ func (c *outboxRelay) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unk
 	if taken := shard.LastTaken(marks, last); taken != nil {
 		after = max(after, taken.Position-1)
 	}
-	firstSentIn, forced := last.FirstSentIn, gap.Unkept.Forcings != gap.Envelope.GetToForcings()
-	if gap.Envelope.ToEra != 0 {
-		firstSentIn = cmp.Or(firstSentIn, shard.FirstEra)
-	}
 	for after < last.Position {
 		entries, err := c.entriesAfter(ctx, gap.Envelope.From, after, 0)
 		if shard.MetLostHistory(err) {
@@ -148,10 +147,8 @@ func (c *outboxRelay) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unk
 		}
 		var outboxItems []*pb.OutboxItem
 		for _, linked := range entries[:min(uint64(len(entries)), last.Position-after)] {
-			entry, lostSince := linked.Entry, int64(0)
-			if forced {
-				lostSince = max(entry.Time.AsTime().UnixMilli(), 1)
-			}
+			entry := linked.Entry
+			firstSentIn, lostSince := sentAgain(gap, last.FirstSentIn, entry.Time.AsTime().UnixMilli())
 			echo := shard.EchoOfMessages(entry, gap.Envelope.FromCuts)
 			for i, message := range entry.Messages {
 				if message.To == gap.Envelope.GetTo() && (entry.Position < last.Position || uint32(i) <= last.Index) && !gap.Discards.Has(entry.Position, uint32(i)) {
@@ -169,6 +166,36 @@ func (c *outboxRelay) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unk
 		after += uint64(len(entries))
 	}
 	return nil
+}
+
+// resendReturns delivers the replies that a retired sender turned back and the receiver lacks. They come after all that the journal has.
+func (c *outboxRelay) resendReturns(ctx context.Context, gap shard.Gap, marks *pb.Marks) error {
+	for after := (*pb.OutboxItem)(nil); ; {
+		returns, err := c.state.Returns(gap.Envelope, after)
+		if err != nil || len(returns) == 0 {
+			return err
+		}
+		after = returns[len(returns)-1]
+		returns = slices.DeleteFunc(returns, func(back *pb.OutboxItem) bool { return !shard.Lacks(marks, back) })
+		for _, back := range returns {
+			back.FirstSentIn, back.LostSinceUnixMs = sentAgain(gap, back.FirstSentIn, back.WrittenUnixMs)
+			back.WrittenUnixMs = 0
+		}
+		if err := c.deliverAll(ctx, gap.Envelope, returns); err != nil {
+			return err
+		}
+	}
+}
+
+// sentAgain gives the fields by which a receiver knows that its lost steps may have handled a message.
+func sentAgain(gap shard.Gap, era uint64, writtenUnixMS int64) (firstSentIn uint64, lostSinceUnixMS int64) {
+	if gap.Envelope.ToEra != 0 {
+		era = cmp.Or(era, shard.FirstEra)
+	}
+	if gap.Unkept.Forcings == gap.Envelope.GetToForcings() {
+		return era, 0
+	}
+	return era, max(writtenUnixMS, 1)
 }
 
 // entriesAfter tells a lost segment from one that is away. A limit of 0 is a whole page.

@@ -1,6 +1,9 @@
 package store
 
-import "github.com/tessel-freight/tessel/internal/shard"
+import (
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
 
 // Gaps is shard.Gaps.
 func (s *Shard) Gaps(after shard.Queue) (gaps []shard.Gap, last shard.Queue, err error) {
@@ -9,6 +12,11 @@ func (s *Shard) Gaps(after shard.Queue) (gaps []shard.Gap, last shard.Queue, err
 		return found, err
 	})
 	return gaps, last, err
+}
+
+// Returns is shard.Returns.
+func (s *Shard) Returns(envelope *pb.OutboxItems, after *pb.OutboxItem) ([]*pb.OutboxItem, error) {
+	return read(s, func(r shard.Reader) ([]*pb.OutboxItem, error) { return shard.Returns(r, envelope, after) })
 }
 
 // Unsearched is shard.Unsearched.
