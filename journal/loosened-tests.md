@@ -78,3 +78,8 @@ A model that wrote none of them checked these, by reading unless a run is named.
 ## Skips
 
 The comparison with PostgreSQL skipped without `micromamba`, which CI needs only if SeaweedFS is missing. In CI it now fails. The other skips are for a flag, a system that is not Linux, a file system without direct writes, or a known issue.
+
+A model that wrote neither read two later changes:
+
+- `TestARestoredSiteSavesWithOneFounderMissing` is as strict for its purpose. Its new wait steps round [an open bug](bugs/a-request-as-a-restored-site-starts-ended-unknown.md), which needs a test of its own.
+- `TestARestoredHomeRepeatsNoKeyThatIsImportedBeforeTheLossIsClosed` has one more assertion, and lost a case: an import without `--complete`, after restoring a backup from before the finish. No test has that now.
