@@ -40,7 +40,7 @@ Three such servers kept 70,000 commitments a second, so each of twenty keeps 0.5
 
 ## Three servers, after the rebuild
 
-[The main figures](../docs/reference/performance.md#main-figures) have the runs. The terminal was not run again, and no phase was traced.
+The runs are [below](#the-figures-that-these-replaced). The terminal was not run again, and no phase was traced.
 
 | | Before the rebuild | After | The limit |
 | --- | --- | --- | --- |
@@ -86,3 +86,87 @@ Next, in order:
 4. Time each by [switches within one run](fewer-visits.md#timing-small-changes). Whole runs cannot show them.
 
 One caller's wait was not worked on.
+
+## Three servers, with longer holds
+
+Short holds leave sealing out, so [the main figures](../docs/reference/performance.md#main-figures) were taken again with holds of 15 to 40 s: commit d327057a beside version 6, three runs each in turn, alone on 32 cores.
+No request failed and no answer was wrong. Rates are the median run, and faults are pooled. Withheld cores are the machine's steal time over each command.
+
+| | Version 7 | Version 6 | The aim | Cores withheld: version 7; version 6 |
+| --- | --- | --- | --- | --- |
+| Commitments a second; CPU each | 157,600; 69 µs | 70,400; 140 µs | 2.4 times: **missed**, at 2.2 | 0, 0, 0.03; 0.40, 0.01, 0.57 |
+| With keys | 86,700; 127 µs | 48,800; 203 µs | 2.4 times: **missed**, at 1.8 | 0, 0.06, 0; 0.01, 0, 0 |
+| By HTTP, with keys | 59,500; 189 µs | 37,300; 278 µs | 2 times: **missed**, at 1.6 | 0.02, 0.05, 1.22; 0.25, 0.38, 0.01 |
+| Steps | 376,100; 27 µs | 309,500; 27 µs | 1.5 times: **missed**, at 1.2 | 0, 0.03, 0.15; 0, 0.01, 0 |
+| p99 of commitments; of steps, ms | 438; 131 | 803; 494 | 250; 100: **missed** | |
+| One caller's median wait, ms | 0.88 | 1.01 | 0.8: **missed** | 0, 0, 0.03; none |
+| Freezes: the median, and nine in ten, ms | 63, 97 | 109, 259 | 45, 70: **missed** | 0, 0.15, 0.74; 0, 0.61, 0 |
+| Each run's median freeze | 55, 63, 86 | 94, 126, 86 | | |
+| Kills: the median, and the worst | 72, 301 | 91, 269 | 60, 110: **missed** | 0, 1.26, 0; none |
+| The next action after them: the median | 67 | 236 | 130: met | |
+| A server's peak memory under commitments, GB | 1.6 to 1.7 | 1.2 to 1.3 | | |
+
+- **The 2.2 flatters.** The host withheld time in two of version 6's three runs of commitments. Beside the other, which kept 80,700, it is 2.0.
+- The kill of 301 ms was in the run with 1.26 cores withheld. The worst of the other twelve took 114 ms.
+- In version 7's third run of freezes, a request waited 368 ms at a time that is charged to no fault.
+- Kills left 5, 5 and 0 commitments in doubt that had never started, and 8, 7 and 5 on version 6. Freezes left none.
+
+### The fleet
+
+The same commit ran each of the four scenarios once. Every promise held, and each missed only its limit on p99.
+
+| | Result | The aim on one machine | Cores used; withheld |
+| --- | --- | --- | --- |
+| The storm's sync; its bystanders' p99 | 50.8 s; 76 ms | 45 s; 50 ms: **missed** | 25.5; 0.4 |
+| Bystanders' p99 in the drain; in the long journal | 41; 41 ms | 100 ms: met | 25.9, 23.9; 0, 0.1 |
+| The peak's p99; its servers' CPU an event | 20 ms; 292 µs | 18 ms; 220 µs: **missed** | 23.3; 0 |
+
+In the storm, the six sites' worst 5 s had 145, 56, 54, 173, 56 and 97 ms. The generator was late by 16 ms at its p99, which the waits include.
+Of 14.5 million steps, 196 expired and 1,209 were refused as offline. None was a bystander's.
+
+### Freezes near the peak
+
+Do [spare threads](fewer-visits.md) slow a failover? `bench/failover --rate 250000 --faults 6 --every 5s` ran twice with them, and twice with `GOMAXPROCS=4` on the servers alone, in turn.
+I took that rate for two thirds of the peak. It was too high: the busiest server used 3.4 to 3.8 cores about when the faults began, and a site that lacks a server for 2 s in every 5 never caught up.
+So all four runs failed with errors, and the ones shown were the client's refusal of more than a million requests in flight. No answer was wrong.
+
+| | With spare threads | Without |
+| --- | --- | --- |
+| The longest wait at the first freeze, s | 7.6; 1.9 | 1.4; 0.7 |
+| At the other five | 8.5 to 25; 11 to 19 | 4.3 to 20; 5.5 to 21 |
+| Errors, of 9.2 million requests | 2.2; 1.6 million | 2.1; 1.6 million |
+
+These time a backlog, and not a takeover. The first freeze was worse with spare threads in both pairs, but two pairs settle nothing, and version 6 was not run.
+Next: single freezes 20 s apart at 150,000 and 200,000 a second, both ways and beside version 6.
+
+### The figures that these replaced
+
+Version 7 at commit 4dad41f0 and version 6, in three runs each in turn. The first four rows are of `tessel bench --local --server-cores 4 --warmup 3s --seed 4409 --concurrency 16384`,
+and give thousands a second, and then the p99 in ms. The rest are of [`bench/failover`](../docs/reference/performance.md#time-away) with `--every 5s`, and give the median fault, nine in ten and the worst of all three runs, in ms.
+
+| | Flags | Version 7 | Version 6 |
+| --- | --- | --- | --- |
+| Steps | `--duration 8s` | 410, 432, 365; 121, 111, 159 | 377, 402, 358; 296, 346, 286 |
+| Commitments | `--duration 15s --action process` | 132, 135, 139; 452, 360, 374 | 85, 92, 81; 794, 1,056, 1,044 |
+| With keys | `--duration 12s --action process --keys` | 83, 71, 64; 651, 737, 753 | 60, 62, 51; 811, 675, 864 |
+| By HTTP, with keys | `--duration 8s --action http --keys` | 59, 59, 62; 749, 606, 442 | 41, 43, 37; 1,146, 1,114, 1,286 |
+| Time away over 30 freezes | `--faults 10` | 58, 82, 251 | 84, 136, 348 |
+| Over 18 kills | `--fault kill --faults 6` | 72, 115, 131 | 108, 160, 165 |
+| Until the next action, after those kills | The same | 69, 113, 125 | 295, 388, 461 |
+
+The fleet:
+
+Last measured on version 4, with files much like these, while a lone flush took 0.17 ms or more and other work took a few cores. Every promise held, and **every limit on p99 was missed**.
+
+| Scenario | Figure | Result | Limit |
+| --- | --- | --- | --- |
+| `peak` | p99 | 217 ms | 10 ms |
+| `drain`; `long-journal` | Bystanders' p99 | 667; 110 ms | 20 ms |
+
+`reconnect-storm` ran once on version 7, alone on 32 AMD EPYC cores, of which it used 25.5. Flushes took 1.2 ms at the median, and 7 ms at the p99. Every promise held.
+
+| Figure | Result | Limit |
+| --- | --- | --- |
+| Until half, nine in ten and all of the tractors had [synced](pacing-a-storm.md) 5.1 million steps | 41, 43 and 45 s | 60 s |
+| Bystanders' p99, which was worst after the sync, beside a flush of 73 ms | **62 ms** | 20 ms |
+| Servers' CPU an event | 213 µs | |
