@@ -6,7 +6,7 @@ Unless a section says otherwise, a figure is from a virtual machine with 32 AMD 
 callers shared. Settings are the defaults, without TLS. Events have 200 bytes and are flushed before they are acknowledged, and waits count from when a
 request was due. Every run passed its check of the answers, unless its section says otherwise. A figure is from one run unless several are given.
 
-Only the first section has figures of versions 4 and 5. The rest, also where they are called today's, are of version 3 at commit 72dbc1e, except under "Beside PostgreSQL, NATS and etcd", "Three servers of four cores", "The whole fleet on one machine" and "Failures, restores and moves",
+[The last part](#the-latest-full-runs-of-each-kind) has the runs that the current page sums up. Before the part on version 6, only the first section has figures of versions 4 and 5. The rest, also where they are called today's, are of version 3 at commit 72dbc1e, except under "Beside PostgreSQL, NATS and etcd", "Three servers of four cores", "The whole fleet on one machine" and "Failures, restores and moves",
 and for the hour and the fleet on separate machines. Those are of the first release.
 
 ## Versions 4 and 5
@@ -475,3 +475,281 @@ the drains had real power loss and a partition. Every promise held, and **every 
 | Drain, 50,000/s | 21 ms | 25 ms | 12 servers drained in 1.4 s, and no subject on a server waited over 0.6 s. |
 | Drain, 150,000/s | 27 ms | 31 ms | 1.5 s, and 0.6 s. |
 | Storm, 150,000/s; an earlier commit, and 2 cores a server in five sites | 53 ms | 74 ms; 217 ms in its site | 14.4 million synced in **94 s**, against 60, and none was rejected. That site alone took 26 s on a later commit. |
+
+## The latest full runs of each kind
+
+The manual had these tables until version 7. It now gives a line of those that users need. *Apart* means a virtual machine of four cores for each server.
+
+### Kept commitments, in version 3
+
+`tessel bench --local --server-cores 4 --concurrency 16384 --warmup 2s --duration 8s --action process`, or `http`. Each request saves an event and opens a
+commitment, and is answered with its settlement. The waits are those of a full queue.
+
+| | Version | A second | CPU each, µs | Until the caller knows: p50 and p99, ms |
+| --- | --- | --- | --- | --- |
+| By HTTP, on [reused connections](../docs/reference/log-kind.md#reusing-connections) | 3 | 66,000 | 161 | 211, 807 |
+| The same, with `--keys` | 3 | 43,000 | 253 | 373, 610 |
+| In the process, with one caller: without keys; with | 3 | 570; 330 | | 1.7, 2.5; 3.0, 3.9 |
+| A PostgreSQL outbox, with the action in its client: without keys; with | | 207,000; 184,000 | 26; 30 | 52, 395; 82, 203 |
+
+**Tessel misses its aim of twice PostgreSQL's rate.** [The journal](where-a-commitment-goes.md) says where the time goes.
+PostgreSQL's row is from `bench/run --systems postgres --tests commit,commit-keys --peak 8s`, on another such machine.
+`bench/run --targets --baseline V4/tessel` measures every aim for speed beside PostgreSQL and version 4, with holds of 30 s. Its tests of overload offer twice the peak, from callers who wait 2 s.
+Under that load a site [settles](commitments-under-overload.md) 0.86 to 1.1 of its peak, or 0.73 to 0.93 with keys.
+With a ninth of a core for each server, and 20,000 keyed commitments offered a second, [it settled](a-starved-site.md) 563 and 650 a second, and other callers' in 0.5 s. It was calm as the load ended.
+
+### Plain steps, beside other systems
+
+`bench/run --systems tessel,postgres,postgres-heads,nats,etcd --tests peak,waits`: 200,000 subjects, three runs. Tessel held its peak for 30 s and PostgreSQL for 6, and their waits were taken for 5 s.
+The last three columns are from another day, with 20 s and 15 s, and their p99 is that of the worst 5 s. [The journal](peer-benchmark.md) has each system's settings.
+
+| | Tessel, version 3 | Batched PostgreSQL | PostgreSQL with epochs | NATS JetStream | etcd |
+| --- | --- | --- | --- | --- | --- |
+| Peak, thousands a second | 341, 397, 360 | 347, 423, 377 | 191, 200, 194 | 127, 144, 130 | 55, 60, 56 |
+| CPU an event at peak, µs | 29, 24, 28 | 17, 13, 15 | 28, 26, 27 | 64, 58, 65 | 68, 62, 66 |
+| At 50,000/s: p99, ms | 6.5, 6.8, 4.5 | 5.2, 4.4, 4.8 | 9.1, 7.4, 7.5 | 203, 253, 246 | 98, 856, 76 |
+| The same: CPU an event, µs, median | 132 | 68 | 80 | 135 | 89 |
+| Away after a kill at 5,000/s, s | [See below](../docs/reference/performance.md#time-away) | No failover | No failover | 4.3, 5.5, 7.0 | 1.3, 1.5, 1.2 |
+| Away after a freeze, s | | No failover | No failover | 6.5, 6.5, 5.0 | 1.1, 1.8, 1.3 |
+
+**Tessel misses its aims of 2.5 times PostgreSQL's peak and half its p99.** The first PostgreSQL's only fence is a primary key, and its client does the owner's work on other cores.
+Tessel's servers also run a handler, remember request ids and chain hashes. Offered twice its capacity, a site [saves at about its peak rate](overload.md) and refuses the rest.
+
+### Time away, in versions 3 and 5
+
+Each cell is the median fault and the worst, in ms, by `bench/failover`.
+
+| Servers | Faults | Version | Request | Action |
+| --- | --- | --- | --- | --- |
+| 3 | 6 freezes | 5 | 61, 256 | |
+| 3 | 4 freezes, with 100,000 open commitments | 5 | 100, 243 | |
+| 3 | 4 freezes, with 1,200 subjects of 1 MiB | 5 | 290, 301 | |
+| 3 | 9 kills, 5 s apart | 5 | 100, 129 | |
+| 3 | 20 kills, with a cold page cache | 5 | 117, 290 | |
+| 3 | All are killed, five times: until the load is calm | 5 | **3,364, 4,177** | |
+| 20 on one machine | 9 freezes of a rack of six or seven, on a build that waits for a fourth server as this one does | 5 | **242, 353** | 250, 418 |
+| 3 apart | 21 freezes | 3 | 107, 485 | 113, 412 |
+| 3 apart | 23 partitions | 3 | 177, 485 | 166, 422 |
+| 20 apart | 23 partitions | 3 | 125, 164 | 92, 209 |
+| 3 apart | 20 kills, 27 s apart | 3 | 321, **26,962** | 250, 18,141 |
+| 20 apart | 22 kills, 4 s apart | 3 | **1,627**, 2,579 | 1,516, 2,337 |
+| 3 apart | 16 power losses, 9 s apart | 3 | **4,280, 34,937** | 3,541, 31,159 |
+| 5 apart | 19 power losses, 9 s apart | 3 | **3,909, 31,722** | 3,561, 26,158 |
+| On one machine of 8 cores | 25 freezes at 5,000 a second: subjects on workers; on tractors | 3 | 66, 232; 59, 86 | |
+
+Those of version 5 are from several builds, and those of three servers were traced. The journal has them, for [three](ready-for-the-next-failure.md) and [twenty](twenty-servers.md).
+With three apart, each machine had four more cores for its network.
+
+### Slow servers, stops and returns, in version 3
+
+Last measured on version 3. Each figure is the p99 of the worst 5 s over the calm p99 of the same run: the median, the worst, and in brackets the number of faults. The aim is a median of 2.
+
+Apart, the load is `tessel bench` at 50,000 events a second, and the calm p99 is mostly 25 to 60 ms. *One machine* is one of those, shared by three servers and the load.
+Its slow servers are `tessel-sim run scenarios/site/slow-NAME.yaml`, at 4,000 a second, and its other rows are at 10,000.
+
+| Event | Three apart | One machine |
+| --- | --- | --- |
+| Packets are 40 ms late, from 2 s on | 1.9, 4.6 (10) | 1.2, 2.3 (20) |
+| 10% of packets are lost | **2.3**, 3.2 (5) | 1.3, 1.9 (20) |
+| A disk does 300 operations a second; on one machine, flushes take 30 ms | 1.9, 3.1 (10) | 1.2, 2.0 (20) |
+| A quota of 0.75 cores; on one machine, half of each 100 ms | **2.4**, 15 (19) | 1.2, 3.5 (20) |
+| A stop, and the 8 s after it | 1.8, 3.8 (20) | 1.2, 2.8 (20) |
+| The return from that | **3.1**, 5.8 (20) | **6.2**, 12 (20) |
+| A start with an empty disk | **2.7**, 5.0 (20) | **4.4**, 9.0 (20) |
+| 100,000 timers fall due | 1.6, 3.1 (20) | **4.1**, 8.3 (20) |
+| Until all those timers have fired, s | 18, 21 | 20, 31 |
+| `SIGTERM` until exit, s | 0.57, 0.97 (20) | 0.51, 1.5 (20) |
+| The same with 2 million subjects, at 5,000 a second | | 0.81, 3.5 (10) |
+
+| The cost of quick failovers | Result |
+| --- | --- |
+| A calm site of 20 apart, with two cores each, at 50,000 a second | **3 needless failovers in 48 minutes**, where the aim is 2 an hour. Each of 1.45 million commitments ran once. |
+| An hour on a machine that other work keeps starving, at 3,000 a second | 38 failovers. Each of 1.08 million commitments ran once, and none was cancelled or left in doubt. Waits reached 15 s. |
+| Round trips of 20 ms, or every disk at 300 operations a second and 5,000 events: five sites for 35 s each | No failover, and no server shed. The p99 was at most 124 and 110 ms. |
+
+### A lost room, in version 5
+
+`tessel-sim run scenarios/site/rooms.yaml` has seven servers in two near [rooms](../docs/rooms.md) and one 40 ms away, at 8,300 steps a second. These are three runs of version 5, on one quiet 32-core AMD EPYC.
+
+| Figure | Result |
+| --- | --- |
+| Time away when a near room is killed | 397 to 417 ms |
+| When it freezes | 486 to 491 ms |
+| When the far room is killed or cut off | No subject moves |
+| Median wait with no faults | 3.4 to 3.6 ms; 3.1 to 3.5 ms if the third room is near |
+
+### Outages of a target, in version 3
+
+Last measured on version 3, by `go test -tags long ./test -run TargetsOutage -v -timeout 30m -outage 5m -owe-rate 2000 -owing 200000`: 780,000 commitments a run, of 200,000 subjects. None was sent twice, and each that is not in doubt ran once.
+The three runs went side by side. In each, three servers, the callers and the target shared ten cores.
+
+| For 5 minutes the target | In doubt | All had run, after its return | Journals' bytes, over a calm run's | Bystanders' p99: calm, in the outage, while catching up |
+| --- | --- | --- | --- | --- |
+| refuses connections | 0; another run had 3, which it had taken as it closed | 86 s | 1.02 | 5.8, 5.1, 12.4 ms |
+| answers 429 | 0 | 84 s | 1.03 | 6.0, 5.1, 12.8 ms |
+| answers 503 | 55, each of which got one | 85 s | 1.02 | 5.6, 5.5, 12.6 ms |
+
+`go test -tags long ./test -run '^$' -bench Backlog -benchtime 1000000x -owing 200000 -timeout 30m`: a million open commitments, on virtual machines of 8 cores.
+
+| Figure | Five runs |
+| --- | --- |
+| Bystanders' p99: calm, and beside the backlog, from 5 s after it was opened | 5.3, 15, 5.0, 4.8, 9.8 ms, and 14, 15, 8.1, 13, 7.2 ms |
+| The same when a server is killed, and while catching up | 11 to 14 ms, and 15 to 36 ms |
+| The longest wait of a subject that owes, in that failover | 24 to 74 ms |
+| `/metrics` | 209 to 251 ms |
+| Until all had run | 121 to 194 s |
+
+### Other interfaces, in versions 6 and 7
+
+Version 7 and version 6, in three runs each in turn, by `go test ./test -run '^$' -bench 'Vehicles|Blocks' -benchtime 120000x`, also with `-tls`: fresh JSON reports of about 800 bytes from 5,000 uneven subjects.
+Three servers shared eight cores with their callers, and four such sites shared one disk. Each run took 2 to 9 s, and runs of one build differ by up to a third.
+
+| Interface | Thousands a second | CPU each, µs | Version 6: thousands a second | µs |
+| --- | --- | --- | --- | --- |
+| The kind `log`, by the Go client | 49, 43, 53 | 74, 81, 68 | 45, 40, 38 | 84, 83, 76 |
+| With TLS | 48, 42, 51 | 77, 84, 72 | 45, 40, 37 | 87, 86, 81 |
+| By unary gRPC | 22, 20, 25 | 202, 213, 184 | 20, 18, 22 | 213, 221, 206 |
+| With TLS | 22, 20, 24 | 206, 223, 192 | 20, 18, 21 | 219, 228, 209 |
+| By HTTP/JSON | 17, 19, 24 | 281, 267, 211 | 21, 16, 21 | 235, 294, 234 |
+| With TLS | 16, 17, 22 | 304, 303, 233 | 19, 15, 19 | 256, 326, 259 |
+| With events of 32 KiB (`HTTPSend`) | 4.2, 4.9, 5.1 | 1,428, 1,234, 1,209 | 3.9, 3.4, 4.2 | 1,529, 1,578, 1,199 |
+| Read by HTTP, in pages of 100 | 258, 300, 323 | 23, 20, 19 | 343, 262, 323 | 18, 23, 19 |
+| A typed kind, on the servers | 37, 38, 46 | 170, 167, 140 | 39, 34, 41 | 157, 178, 151 |
+| Its commitments | 26, 22, 27 | 238, 261, 216 | 24, 20, 18 | 279, 302, 281 |
+| With keys | 25, 19, 22 | 239, 325, 266 | 19, 15, 16 | 313, 393, 359 |
+| States of 250 KB | 24, 26, 34 | 282, 258, 196 | 30, 25, 33 | 219, 268, 196 |
+| On two workers, whose CPU counts too | 33, 37, 42 | 189, 174, 152 | 29, 29, 43 | 216, 199, 133 |
+| Their commitments | 21, 23, 28 | 318, 294, 242 | 23, 16, 20 | 291, 404, 336 |
+| With keys | 11, 13, 15 | 618, 569, 476 | 12, 9.3, 11 | 611, 751, 618 |
+| States of 250 KB | 23, 26, 30 | 299, 265, 228 | 25, 22, 36 | 269, 292, 177 |
+| Passed on as a message | 17, 18, 21 | 432, 401, 352 | 17, 13, 19 | 415, 532, 376 |
+| Set as a timer, and fired; 10,000 a second are offered | 8.9, 8.9, 9.0 | 585, 580, 560 | 8.1, 7.6, 8.9 | 603, 657, 547 |
+
+On version 3, eight tractors synced 26,000 to 46,000 steps a second. On one virtual machine of 8 cores, `-bench Followers` delivers 31,000 to 43,000 entries a second to 1,000 followers, and 42,000 to 47,000 with TLS. There, `-bench Feed -feed-rate 20000`
+catches up at 604,000 a second by gRPC, and about 185,000 as JSON pages or CloudEvents. A live feed lags by 23 ms.
+
+### Go and TypeScript, in version 5
+
+Version 5. A [TypeScript](../docs/typescript.md) kind beside the built-in one, as the median and range of three runs of 8 s, in turn. Children share their server's four cores. A second such site ran on the machine's other cores, and the same disk.
+
+| | Flags | Go | TypeScript |
+| --- | --- | --- | --- |
+| p99 at a terminal's 8,300 events/s, ms | `--rate 8300` | 7.1 (6.3 to 11.3) | 8.7 (7.5 to 10.4) |
+| Time away when a server freezes, ms | `--rate 8300 --freeze-at 4s` | 56 (54 to 57) | 59 (56 to 65) |
+| Steps a second | `--concurrency 1024` | 127,000 (117,000 to 130,000) | 65,000 (65,000 to 78,000) |
+| Commitments a second | `--concurrency 1024 --action process` | 60,000 (56,000 to 63,000) | 29,000 (29,000 to 34,000) |
+
+The last two rows are not Go's peaks, which need more requests in flight. The command is `tessel bench --local --server-cores 4 --subjects 50000 --warmup 2s --duration 8s`,
+with `--app sdk/typescript/test/apps/bench.ts` for TypeScript.
+
+### Repair, in version 3
+
+Last measured on version 3, apart, under `tessel bench --server … --rate 50000`, whose payloads do not compress. One server was killed, and started again with cold caches.
+
+| Three servers, 48 shards | History | Three copies of new steps, after its start | Then |
+| --- | --- | --- | --- |
+| An empty disk, 200,000 subjects | 1.4 GB | 5.7 s | The history had come after 32 s. |
+| An empty disk, 405,000 subjects | 1.2 to 1.6 GB | 6.6, 7.0 and 7.2 s | |
+| The same | 15 GB | 9.2, 10.2 and about 17 s. The last was just after an overload, with more left to seal. | History came at 27 to 67 MiB/s under the load, and 235 MiB/s without. |
+| Away for 51 s | 15 GB | Within 15 s, with all its history | It had missed 980 MB, and was sent about 1,080 MB with the live state. |
+
+The live state moves at 64 MiB/s, so the first figure follows the number of subjects and what is not yet sealed.
+14 TB of history would take four days at 40 MiB/s and 16 hours at 235 MiB/s, if it does not compress and all goes to one server.
+
+### Request ids, in version 3
+
+Last measured on version 3, by `tessel bench --ids --size 8 --concurrency 8192 --duration 720s`, on three servers of four cores on separate, busy virtual machines. One run.
+
+| Chosen request ids so far | The servers' CPU for a step, over 30 s |
+| --- | --- |
+| 5 million | 45 µs |
+| 10 million | 42 µs |
+| 100 million | 54 µs |
+
+Figures in between ranged from 43 to 66 µs. This holds while the ids' [filters](../docs/internals/storage-format.md#sorted-runs) fit in memory.
+
+### Keys, in version 5
+
+```sh
+go build -o bin/ ./cmd/tessel && go run -C bench ./age --tessel ../bin/tessel --stages 400000,2000000,4000000,8000000
+```
+
+It settles commitments with chosen keys on three servers with an archive, and rebuilds a server after each stage. It then takes the archive away, and restores the site.
+It fails unless used keys of every age are refused, and new ones granted. Four million take about 5 GB of disk.
+
+One run of version 5, with the servers and their caller on four cores of a busy machine. Sizes are for one server, and leave out its entry logs.
+
+| Commitments | Live state | Rebuild | [Digests](../docs/internals/sealed-keys.md) | The servers' CPU for each |
+| --- | --- | --- | --- | --- |
+| 400,000 | 33 MB | 4.0 s | 11 MB in 36 files | 144 µs |
+| 2 million | 21 MB | 5.2 s | 69 MB in 76 | 175 µs |
+| 4 million | 31 MB | 6.6 s | 140 MB in 71 | 169 µs |
+| 8 million | 63 MB | 6.0 s | 278 MB in 108 | 150 µs |
+
+### Restores and the archive, in version 3
+
+Last measured on version 3. For a restore, three servers and `tessel bench --server` at 50,000 events a second shared one machine of eight cores. The servers had `continuous_backup`, `local_history_mib: 512` and a folder archive on the same disk.
+All were killed under load, which lost the last 1 to 6 s, and their disks and caches were emptied. *Serving* is from the start of `restore` until 300 new subjects have each saved a step. Each row has three restores.
+
+| Entries | Subjects | Live state | The load, meanwhile | `restore` | Serving |
+| --- | --- | --- | --- | --- | --- |
+| 2.4 million | 200,000 | 0.9 GB | Stopped | 4 s | 6, 6 and 7 s |
+| 12 million | 500,000 | 2.5 GB | Stopped | 10 to 11 s | 16, 19 and 19 s |
+| 6.3 million | 200,000 | 1.6 GB | Goes on, with its backlog | 6 s | 34, 18 and 25 s |
+
+In the last row every shard had three copies after 54 to 66 s, and the site had a continuous backup of its own again after about two minutes.
+
+No history is read before the site can start, and the table leaves out the check that follows. But the live state grows with the subjects, until each has its tail there. One founder unpacks all of it, and sends each shard to a second server at full speed.
+At the second row's rate, a restore would pass a minute at about 8 GB of live state. That comes sooner with a slower archive or network: on four cores, `restore` alone took 33 s to read 2.5 GB from SeaweedFS on another machine.
+The time until serving has not been measured on separate machines.
+
+For the next table, three servers of four cores, apart, took the same load, whose payloads do not compress. They had `continuous_backup` and `local_history_mib: 1024`.
+The archive was SeaweedFS 4.18 on a fourth machine, beside the load. Each figure is from one run.
+
+| Case | Result |
+| --- | --- |
+| The continuous backup's age, over 4 calm minutes | 8 s at most |
+| The same, with a server killed every 18 s | Up to 37 s. The site itself fell behind, to 46,700 a second. |
+| p50, p99 and one server's CPU, with the archive and that backup | 12 ms, 103 ms and 1.8 cores |
+| The same with no archive | 11 ms, 39 ms and 1.6 cores |
+| A server's segments, while the site sealed about 10 GB in 18 minutes | 0.9 to 1.3 GB, from the second minute |
+| Its whole data folder | Level at 2.3 GB from the third minute. With twice the subjects, 3.0 to 3.6 GB. |
+
+### Listings, in version 7
+
+```sh
+go test ./test -run '^$' -bench Listings -benchtime 1x
+```
+
+Three servers of version 7 and their caller shared a quiet machine of 32 cores. Every subject has two labels, one in ten is late, and one in twenty owes a crane something.
+Each figure is the median of 11 listings, by the command line unless it says HTTP. The range is over three runs.
+
+| Listing | Returns | 200,000 subjects | 2 million |
+| --- | --- | --- | --- |
+| `--label vessel=aurora` | 1,000 | 15 to 18 ms | 22 to 35 ms |
+| The same, with a label that every subject has | 1,000 | 21 to 24 ms | 28 to 36 ms |
+| `--label vessel=aurora --late --all-sites`, with one site | 100 | 7 to 12 ms | 9 to 14 ms |
+| That vessel's late ones, by HTTP | 100 | 4 to 6 ms | 4 to 7 ms |
+| The 50 most overdue, by HTTP | 50 | 4 ms | 8 to 11 ms |
+| `--destination crane-14` | 100 | 22 to 29 ms | 30 to 42 ms |
+| For comparison, `--state open --action none`, which has no index | 0 | 48 to 52 ms | 820 to 1,160 ms |
+
+The slowest single listing with an index took 100 ms.
+
+**A due time is not free.** A step that sets one on a subject with two labels cost the servers 87 to 88 µs of CPU on the small site, where a step that sets none cost 32 to 34.
+On the large site it cost 274 to 344 µs, against 74 to 83. Each of 200,000 subjects took one step. That was before replicas [cached labels](cost-of-a-due-time.md), which took a third off a replica's part. Set a due time where a job starts to wait, and not in every step.
+
+### Expiry, in version 7
+
+Version 7. `go test -tags long ./test -run '^$' -bench Expiry -benchtime 1x` holds three servers at one terminal's peak, 8,300 steps of 1 KiB a second, and lets 500,000 entries [expire](../docs/expiry.md) as fast as they will.
+The servers share the cores. A cycle is that, and then a rest until as many steps have been saved, as in the long run.
+
+| Three runs each | On 32 cores and a disk | On nine cores, in memory |
+| --- | --- | --- |
+| Entries that expire a second | 53,000 to 70,000 | 51,000 to 69,000 |
+| The steps' p99 before and after | 5.9 to 7.6 ms | 6.7 to 11.3 ms |
+| While entries expire | 9.8, 16.6 and 19.9 ms | 9.9, 10.9 and 13.2 ms |
+| Over a cycle | | 7.4, 7.6 and 9.5 ms |
+
+`go test -tags long ./test -run HistoryExpires -v -timeout 2h -expiry-run 1h -expiry-period 4m` saves 100 steps a second for an hour, with SeaweedFS for an archive and a fault each minute.
+In the thirds of that hour the three disks took at most 111, 115 and 109 MiB together, and the archive's objects 106, 116 and 108.

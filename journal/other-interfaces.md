@@ -1,7 +1,7 @@
 # The other interfaces, on fresh inputs
 
 Their benchmarks sent one fixed event to evenly loaded subjects. `BenchmarkVehicles` sends each interface the same load of fresh JSON reports, of about 800 bytes,
-so that they can be compared. [The figures](earlier-figures.md#other-interfaces) are in the manual.
+so that they can be compared. [The figures](earlier-figures.md#other-interfaces) have a page of their own.
 
 ## JSON
 

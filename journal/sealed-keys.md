@@ -60,7 +60,7 @@ From 400,000 keyed commitments to 4 million, with 400 MB of plain events after e
 
 Filters account for only 16 of the 170 to 210 MB by which memory grew. The rest was not traced.
 
-`bench/age` went on to 8 million, and [the manual](../docs/reference/performance.md#as-keys-pile-up) has its curve. A server keeps 35 bytes for each. With no plain events a rebuild is quicker, and rose from 4.0 to 6.0 s.
+`bench/age` went on to 8 million, and [the earlier figures](earlier-figures.md#keys-in-version-5) have its curve. A server keeps 35 bytes for each. With no plain events a rebuild is quicker, and rose from 4.0 to 6.0 s.
 
 **Without filters.** A build that kept none in memory took 132, 177 and 194 µs at 0.4, 2 and 4 million, against 144, 175 and 169 with them. So the worst case is 1.35 to 1.47 times a new site's, where it was 2.6. It will rise with the number of runs.
 

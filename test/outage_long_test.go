@@ -28,7 +28,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
-// The figures in docs/reference/performance.md come from -outage 5m -owe-rate 2000 -owing 200000.
+// The figures in journal/earlier-figures.md come from -outage 5m -owe-rate 2000 -owing 200000.
 var (
 	outageTime = flag.Duration("outage", 8*time.Second, "how long a target is out")
 	oweRate    = flag.Int("owe-rate", 300, "commitments a second while it is")

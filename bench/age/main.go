@@ -1,7 +1,7 @@
 // Age settles ever more commitments with chosen keys on three servers, and reports what each stage costs.
 //
 // After each stage it rebuilds a server, and at the end it takes the archive away and restores the site. Each time,
-// used keys of every age must be refused. See docs/reference/performance.md.
+// used keys of every age must be refused. See journal/sealed-keys.md.
 package main
 
 import (
