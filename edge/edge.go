@@ -26,18 +26,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/gctune"
 )
 
-type (
-	// Config holds a tractor's settings, which docs/reference/tractors.md describes.
-	Config = config.Tractor
-	// Target is an outside system that the built-in kind may call.
-	Target = config.Target
-	// Tractor is a running tractor. Its methods Send, Track and Await take
-	// on-board requests without the network in between.
-	Tractor = edge.Tractor
-	// Status is how a tractor stands.
-	Status = edge.Status
-)
-
 // LoadConfig reads a YAML file, applies TESSEL_* environment variables and
 // checks the result. With an empty path it uses the environment alone.
 func LoadConfig(path string) (Config, error) { return config.LoadTractor(path, nil) }

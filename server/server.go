@@ -20,19 +20,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/archive/s3"
 )
 
-type (
-	// Config holds a server's settings, which docs/reference/configuration.md describes.
-	Config = config.Server
-	// Process is the part of Config that names the server and its site.
-	Process = config.Process
-	// Member is one of a site's servers.
-	Member = config.Member
-	// Site is another site of the cluster.
-	Site = config.Site
-	// Target is an outside system that the built-in kind may call.
-	Target = config.Target
-)
-
 // LoadConfig reads a YAML file, applies TESSEL_* environment variables and
 // checks the result. With an empty path it uses the environment alone.
 func LoadConfig(path string) (Config, error) { return config.LoadServer(path, nil) }

@@ -18,13 +18,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/launch"
 )
 
-type (
-	// Config holds a worker's settings, which docs/reference/configuration.md describes.
-	Config = config.Worker
-	// Member is one of a site's servers.
-	Member = config.Member
-)
-
 // LoadConfig reads a YAML file, applies TESSEL_* environment variables and
 // checks the result. With an empty path it uses the environment alone.
 func LoadConfig(path string) (Config, error) { return config.LoadWorker(path, nil) }

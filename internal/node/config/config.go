@@ -65,7 +65,7 @@ type Server struct {
 	// PeerAdvertise is the address that other servers are told. It defaults to
 	// this server's in Servers, or else to PeerListen.
 	PeerAdvertise string `yaml:"peer_advertise,omitempty"`
-	// APIListen defaults to DefaultAPI.
+	// APIListen defaults to 127.0.0.1:7411.
 	APIListen string `yaml:"api_listen"`
 	// APIAdvertise is the address that clients are told. It defaults to APIListen.
 	APIAdvertise string `yaml:"api_advertise"`
@@ -122,7 +122,7 @@ type Target struct {
 	// StopURL is told to give up work that is cancelled after it was accepted.
 	StopURL string `yaml:"stop_url,omitempty"`
 	// Timeout is how long a call may go unanswered before it is in doubt.
-	// It defaults to DefaultTimeout.
+	// It defaults to a minute.
 	Timeout time.Duration `yaml:"timeout,omitempty"`
 	// MinCalls is how many calls at once each of its destinations can surely take from each host.
 	MinCalls int `yaml:"min_calls,omitempty"`
@@ -142,7 +142,7 @@ type Target struct {
 	DoubtOn []int `yaml:"doubt_on,omitempty"`
 	// InsecurePassword allows a user and password in an http:// URL beyond loopback, although anyone on the way can read them.
 	InsecurePassword bool `yaml:"insecure_password,omitempty"`
-	// Repeat is a key of Repeats.
+	// Repeat is "never", which is the default, "deduplicated" or "harmless".
 	Repeat string `yaml:"repeat,omitempty"`
 	// RemembersKeys is how long a target that is deduplicated surely drops the repeats of a key.
 	RemembersKeys time.Duration `yaml:"remembers_keys,omitempty"`

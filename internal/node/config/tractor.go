@@ -27,7 +27,7 @@ type Tractor struct {
 	// Uplinks are the API addresses of servers of the subject's site.
 	Uplinks []string `yaml:"uplinks"`
 	DataDir string   `yaml:"data_dir"`
-	// APIListen is where on-board software finds the API. It defaults to DefaultTractorAPI.
+	// APIListen is where on-board software finds the API. It defaults to 127.0.0.1:7414.
 	APIListen string `yaml:"api_listen"`
 	// APIHosts are further names, as NAME or NAME:PORT, under which the HTTP API is reached, such as a proxy's.
 	APIHosts []string `yaml:"api_hosts,omitempty"`
