@@ -64,7 +64,7 @@ A [stop](stops.md) reaches the gateway on a path of its own, and becomes `cancel
 - **It never refuses a stop.** A `FAILED` cancel may be a repeat, or a passing mode, and a refusal would end the tries for good.
 - **In version 2 a cancel stops whatever order the vehicle has.** One goes only while a fresh state shows this order at work. If the order ends first, the next could overtake the cancel, since they have different topics.
   So the next waits until a state shows the cancel, or a `stateRequest` that went behind it. I first thought of holding the order's end back from Tessel, which would outlast a restart, but a vehicle that then fell silent would be in doubt with its end known.
-  What is left: a gateway that dies between that report and the echo leaves no trace of the cancel. The order then needs a broker that reorders two topics for as long as a restart takes.
+  A gateway that dies between that report and the echo leaves no trace of the cancel, so [each connection begins with that wait](bugs/a-dead-gateways-cancel-stopped-the-next-order.md).
 - **An order that is cancelled before its first node shows the last order's node,** which proved nothing. A finished cancel now makes it ended short. The cancel's id has the order's, so a new gateway knows it too.
 - **My first message had the cancel and a `stateRequest` together,** for a sure echo. All ten vehicles of vda-5050-lib crashed on it, since the library removes a finished action from the list that it is walking. The tests in memory had passed.
 

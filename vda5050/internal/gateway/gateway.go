@@ -9,6 +9,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -101,6 +103,9 @@ func (g *gateway) serveSession(s session) error {
 	g.link.Store(&link{s, "the gateway is listing the unsettled orders"})
 	listing.Go(func() {
 		// After a reconnection too: another gateway with this client id may have had the broker meanwhile.
+		for _, v := range g.allVehicles() {
+			v.update(v.lastCancel.begin)
+		}
 		for err := g.adoptUnsettled(ctx); err != nil; err = g.adoptUnsettled(ctx) {
 			if !sleep(ctx, retryGap) {
 				return
@@ -167,6 +172,12 @@ func (g *gateway) vehicle(name string) (*vehicle, error) {
 		g.vehicles[name] = newVehicle(g, name)
 	}
 	return g.vehicles[name], nil
+}
+
+func (g *gateway) allVehicles() []*vehicle {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return slices.Collect(maps.Values(g.vehicles))
 }
 
 // receive takes a message from the broker. It waits for nothing.

@@ -5,7 +5,6 @@ import (
 	"crypto/subtle"
 	"encoding/json"
 	"io"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -94,9 +93,8 @@ type orderView struct {
 }
 
 func (g *gateway) serveVehicles(w http.ResponseWriter, _ *http.Request) {
-	g.mu.RLock()
-	vehicles := slices.SortedFunc(maps.Values(g.vehicles), func(a, b *vehicle) int { return cmp.Compare(a.name, b.name) })
-	g.mu.RUnlock()
+	vehicles := g.allVehicles()
+	slices.SortFunc(vehicles, func(a, b *vehicle) int { return cmp.Compare(a.name, b.name) })
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	for _, v := range vehicles {
 		if json.NewEncoder(w).Encode(v.view()) != nil {

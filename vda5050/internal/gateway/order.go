@@ -124,9 +124,6 @@ func (v *vehicle) adopt(c *tesselv1.Commitment) {
 	if known := v.orders[o.id]; known != nil && (known.token == o.token || known.published) || slices.Contains(v.refusals, o.token) {
 		return
 	}
-	if c.CancelRequested { // An earlier gateway may have sent one.
-		v.lastCancel.begin(time.Now())
-	}
 	v.track(o)
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 	"sync"
@@ -34,6 +35,8 @@ type rig struct {
 	*gateway
 	car  *simvehicle.Vehicle
 	kill func()
+	// dropped ends the connection to the broker.
+	dropped chan struct{}
 
 	mu      sync.Mutex
 	owed    map[string]*tesselv1.Commitment
@@ -45,11 +48,13 @@ type rig struct {
 	delaying                 bool
 	held                     [][]byte
 	holding, cut, siteIsDown bool
+	// hidesRequests has the vehicle answer a stateRequest without listing it.
+	hidesRequests bool
 }
 
 func withRig(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{T: t, owed: map[string]*tesselv1.Commitment{}, kill: func() {}}
+		r := &rig{T: t, owed: map[string]*tesselv1.Commitment{}, kill: func() {}, dropped: make(chan struct{})}
 		r.car = simvehicle.New("uagv/v2", vehicleName, "a", func(topic string, payload []byte) { r.deliver(broker.Message{Topic: topic, Payload: payload}) })
 		r.restart()
 		test(r)
@@ -143,7 +148,14 @@ func (r *rig) deliver(m broker.Message) {
 
 func (r *rig) Fits(string, []byte) bool { return true }
 
-func (r *rig) Wait(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
+func (r *rig) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.dropped:
+		return io.EOF
+	}
+}
 
 func (r *rig) Publish(topic string, payload []byte, _ time.Duration) error {
 	r.mu.Lock()
@@ -153,6 +165,9 @@ func (r *rig) Publish(topic string, payload []byte, _ time.Duration) error {
 	}
 	if r.delaying && strings.HasSuffix(topic, "/instantActions") {
 		r.late, held = append(r.late, payload), true
+	}
+	if r.hidesRequests && strings.Contains(string(payload), "stateRequest") {
+		payload = []byte("{}")
 	}
 	r.mu.Unlock()
 	if !lost && !held {

@@ -14,8 +14,8 @@ const (
 	cancelGap = time.Second
 	// maxEchoes is how many instant actions may be on their way at once, and still count.
 	maxEchoes = 16
-	// muteFor is how long a cancel holds up the next order of a vehicle that has never shown an instant action.
-	muteFor = 10 * time.Second
+	// muteFor is how long a cancel holds up the next order of a vehicle that has never shown a stateRequest. The broker has then passed it on, or dropped it.
+	muteFor = 2 * messageExpiry
 )
 
 // stop answers Tessel's word that an order is cancelled. Only the vehicle's state makes that a success, so Tessel repeats a stop
@@ -75,7 +75,7 @@ func (v *vehicle) cancel(o *order) bool {
 			return protocol.Instant{}, false
 		}
 		o.cancelledAt = now
-		v.lastCancel.begin(now)
+		v.lastCancel.begin()
 		v.metrics.cancels.Inc()
 		return o.watch.Cancel(v.address, v.instantHeader, now, v.state), true
 	})
@@ -90,13 +90,14 @@ func (v *vehicle) sendInstant(build func(now time.Time) (_ protocol.Instant, sen
 		return false
 	}
 	v.mu.Lock()
-	message, sends := build(time.Now())
+	now := time.Now()
+	message, sends := build(now)
 	if !sends {
 		v.mu.Unlock()
 		return false
 	}
 	v.instantHeader++
-	v.lastCancel.echoes = append(v.lastCancel.echoes[max(0, len(v.lastCancel.echoes)+1-maxEchoes):], message.Echo)
+	v.lastCancel.expect(message.Echo, now)
 	topic := v.address.Topic(protocol.InstantActionsTopic)
 	v.mu.Unlock()
 	_ = s.Publish(topic, message.Payload, messageExpiry) // A failure ends the session, which is logged.
@@ -104,23 +105,31 @@ func (v *vehicle) sendInstant(build func(now time.Time) (_ protocol.Instant, sen
 }
 
 // lastCancel keeps a vehicle's next order from overtaking a cancel, which would then stop that one. MQTT keeps order only within a topic.
+// An earlier gateway may have sent one of which nothing tells, so each vehicle begins each connection to the broker with one on its way.
 type lastCancel struct {
-	// sentAt is zero once no cancel can be on its way.
-	sentAt time.Time
-	// echoes are those of the latest instant actions, from the cancel on.
-	echoes []string
-	// shown says that the vehicle has ever shown one.
-	shown bool
+	// arrived says that no cancel can be on its way.
+	arrived bool
+	// echoes are those of the latest instant actions, from the cancel on. The first of all left at askedAt.
+	echoes  []string
+	askedAt time.Time
+	// showsRequests says that the vehicle has ever shown a stateRequest, of any gateway's.
+	showsRequests bool
 }
 
-func (c *lastCancel) begin(now time.Time) { c.sentAt, c.echoes = now, nil }
+func (c *lastCancel) begin() { c.arrived, c.echoes = false, nil }
 
-func (c *lastCancel) onItsWay() bool { return !c.sentAt.IsZero() }
+func (c *lastCancel) onItsWay() bool { return !c.arrived }
+
+func (c *lastCancel) expect(echo string, now time.Time) {
+	if len(c.echoes) == 0 {
+		c.askedAt = now
+	}
+	c.echoes = append(c.echoes[max(0, len(c.echoes)+1-maxEchoes):], echo)
+}
 
 func (c *lastCancel) see(s *protocol.State, now time.Time) {
-	if len(c.echoes) > 0 && s.Shows(c.echoes) {
-		*c = lastCancel{shown: true}
-	} else if c.onItsWay() && !c.shown && now.Sub(c.sentAt) >= muteFor {
-		*c = lastCancel{}
+	c.showsRequests = c.showsRequests || s.ShowsAStateRequest()
+	if !c.arrived && len(c.echoes) > 0 {
+		c.arrived = s.Shows(c.echoes) || !c.showsRequests && now.Sub(c.askedAt) >= muteFor
 	}
 }

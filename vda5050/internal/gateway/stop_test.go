@@ -13,6 +13,14 @@ func (r *rig) callOff(c call) int {
 	return r.stop(r.Context(), c).status
 }
 
+// deliverLate ends a delay of the instant actions.
+func (r *rig) deliverLate() {
+	r.set(func() { r.delaying = false })
+	for _, payload := range r.late {
+		r.car.Receive(r.car.Topic("instantActions"), payload)
+	}
+}
+
 func TestAStopCancelsItsOrderAndALateCopyStopsNoOther(t *testing.T) {
 	withRig(t, func(r *rig) {
 		c := r.expectOffer(aToB, 202)
@@ -61,15 +69,72 @@ func TestNoOrderOvertakesACancelThatCameTooLate(t *testing.T) {
 			r.car.SendState()
 			r.expectOffer(bToA, 429)
 
-			r.set(func() { r.delaying = false })
-			for _, payload := range r.late {
-				r.car.Receive(r.car.Topic("instantActions"), payload)
-			}
+			r.deliverLate()
 			next := r.expectOffer(bToA, 202)
 			r.car.Step()
 			assert.Equal(r, fulfilled, r.stateOf(next))
 		})
 	}
+}
+
+// The order is settled, so nothing at the site tells the next gateway of its cancel.
+func TestNoOrderOvertakesTheCancelOfAGatewayThatDied(t *testing.T) {
+	for _, down := range []time.Duration{0, time.Hour} {
+		withRig(t, func(r *rig) {
+			c := r.expectOffer(aToB, 202)
+			r.set(func() { r.delaying = true })
+			assert.Equal(r, 503, r.callOff(c))
+			r.car.Step()
+			assert.Equal(r, fulfilled, r.stateOf(c))
+			r.restart()
+			for range 3 {
+				r.pass(down)
+				r.car.SendState()
+				r.expectOffer(bToA, 429)
+			}
+			r.deliverLate()
+			next := r.expectOffer(bToA, 202)
+			r.car.Step()
+			assert.Equal(r, fulfilled, r.stateOf(next))
+		})
+	}
+}
+
+// Another gateway may have had the broker meanwhile, and sent a cancel.
+func TestNoOrderOvertakesWhatWasSentWhileTheGatewayHadNoBroker(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expectOffer(aToB, 202)
+		r.car.Step()
+		r.dropped <- struct{}{}
+		r.set(func() {
+			r.delaying, r.late = true, [][]byte{[]byte(`{"actions": [{"actionId": "x", "actionType": "cancelOrder"}]}`)}
+		})
+		r.pass(2 * retryGap)
+		r.car.SendState()
+		r.expectOffer(bToA, 429)
+		r.deliverLate()
+		next := r.expectOffer(bToA, 202)
+		r.car.Step()
+		assert.Equal(r, fulfilled, r.stateOf(next))
+	})
+}
+
+func TestAVehicleThatShowsNoRequestForItsStateGetsOrdersOnceACancelWouldHaveExpired(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.set(func() { r.hidesRequests = true })
+		for range 2 {
+			r.expectOffer(aToB, 429)
+			r.pass(messageExpiry)
+			r.expectOffer(aToB, 429)
+			r.pass(muteFor)
+			c := r.expectOffer(aToB, 202)
+			assert.Equal(r, 200, r.callOff(c)) // That it shows a cancel does not mean that it will show a request.
+			r.pass(3 * time.Second)
+			assert.Equal(r, cancelled, r.stateOf(c))
+			r.dropped <- struct{}{}
+			r.pass(2 * retryGap)
+		}
+	})
 }
 
 func TestACancelledOrderThatTurnsUpAfterItsRulingIsStopped(t *testing.T) {

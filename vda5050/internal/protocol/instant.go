@@ -58,8 +58,14 @@ func (o *Order) cancels(s *State) (running, done bool) {
 
 // Shows reports whether the state has one of these actions, of any status.
 func (s *State) Shows(ids []string) bool {
-	listed := func(a ActionState) bool { return slices.Contains(ids, a.ID) }
-	return slices.ContainsFunc(s.ActionStates, listed) || slices.ContainsFunc(s.InstantActionStates, listed)
+	return s.hasAction(func(a ActionState) bool { return slices.Contains(ids, a.ID) })
+}
+
+// ShowsAStateRequest reports whether the state has an action of StateRequest's.
+func (s *State) ShowsAStateRequest() bool { return s.hasAction(ActionState.IsHousekeeping) }
+
+func (s *State) hasAction(matches func(ActionState) bool) bool {
+	return slices.ContainsFunc(s.ActionStates, matches) || slices.ContainsFunc(s.InstantActionStates, matches)
 }
 
 func instantID(prefix string, headerID uint32, now time.Time) string {
