@@ -159,33 +159,72 @@ func TestAServerThatLeavesForARestoredSiteBringsNoImportAlong(t *testing.T) {
 	})
 }
 
+// loseImport has south's third server hear of an import and get none of its keys. The site then goes on from that server alone.
+func loseImport(t *testing.T, south *nodetest.Site, keys ...string) {
+	south.AwaitHealth()
+	south.Kill("south3")
+	require.NoError(t, completeImport(t, south, "north", keys...))
+
+	south.Kill(south.Servers()...)
+	require.NoError(t, vfs.CopyAcrossFS(south.Disks["south1"], "/data/key-uses", south.Disks["south3"], "/data/key-uses"))
+	south.Start("south3")
+	awaitProblem(south, "no leader")
+	time.Sleep(5 * time.Second)
+	_, err := abandon(t, south, true, "south1", "south2")
+	require.NoError(t, err)
+	south.Start("south-worker")
+	time.Sleep(5 * time.Second)
+	south.AllowUndated()
+}
+
 func TestAHomeWaitsAgainForAnImportThatAnAbandonmentMayHaveLost(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		b := newBilling()
-		south := b.afterNorthIsGone(t)
-		south.AwaitHealth()
-		south.Kill("south3")
-		require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
+	for name, skew := range map[string]time.Duration{"the clocks are right": 0, "they are behind the old home's start": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBilling()
+				south := b.afterNorthIsGone(t)
+				south.Adjust = withClocksOff(south.Adjust, skew)
+				loseImport(t, south, "north/k/"+invoice)
+				b.requireWaitForNorth(t, south)
 
-		// The third server hears of the import, and gets none of its keys.
-		south.Kill(south.Servers()...)
-		require.NoError(t, vfs.CopyAcrossFS(south.Disks["south1"], "/data/key-uses", south.Disks["south3"], "/data/key-uses"))
-		south.Start("south3")
-		awaitProblem(south, "no leader")
-		time.Sleep(5 * time.Second)
-		_, err := abandon(t, south, true, "south1", "south2")
-		require.NoError(t, err)
-		south.Start("south-worker")
-		time.Sleep(5 * time.Second)
-		south.AllowUndated()
-		b.requireWaitForNorth(t, south)
+				south.Start("south1", "south2")
+				south.AwaitHealth()
+				b.billIn(t, south, "third")
+				require.EqualValues(t, 3, b.charges.Load(), "one abandonment asked for the keys twice")
+			})
+		})
+	}
+}
 
-		south.Start("south1", "south2")
-		south.AwaitHealth()
-		b.billIn(t, south, "third")
-		require.EqualValues(t, 3, b.charges.Load(), "one abandonment asked for the keys twice")
-	})
+// A restored site counts its abandonments from none.
+func TestARestoredHomeWaitsAsItDidAfterAnAbandonment(t *testing.T) {
+	t.Parallel()
+	for _, imported := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBilling()
+			south := b.afterNorthIsGone(t)
+			loseImport(t, south, "north/k/"+invoice)
+			south.Start("south1", "south2")
+			south.AwaitHealth()
+			if imported {
+				require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
+			}
+			restoreWithWorker(south, south.Backup())
+			if !imported {
+				b.requireWaitForNorth(t, south)
+				return
+			}
+			south.CloseLoss()
+			b.billIn(t, south, "second")
+			require.EqualValues(t, 2, b.charges.Load(), "the home waits for keys that its backup has")
+
+			loseImport(t, south)
+			south.CloseLoss()
+			b.billIn(t, south, "third")
+			require.EqualValues(t, 2, b.charges.Load(), "the restored site's own abandonment doubted no import")
+		})
+	}
 }
 
 func TestABackupHasKeyUsesOnlyOnceTheUpgradeIsFinished(t *testing.T) {

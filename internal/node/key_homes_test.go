@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // billing is a kind whose subjects charge under chosen keys, and ask about them.
@@ -421,6 +422,37 @@ func TestAHomeThatReturnsWaitsForTheKeysThatWereUsedMeanwhile(t *testing.T) {
 		b.billIn(t, south, invoice)
 		require.EqualValues(t, 1, b.charges.Load(), "the first import passed for the second")
 	})
+}
+
+func TestAHomeWhoseClockWasAheadStillNoticesThatAnotherSiteBeganAgain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, homes := newBilling(), map[string]string{"north": "north", "south": "north"}
+		sites := b.twoSites(t, homes)
+		north, south := sites["north"], sites["south"]
+		south.Adjust = withClocksOff(south.Adjust, time.Hour)
+		south.Found().Start("south-worker")
+		north.Found().Start("north-worker")
+		time.Sleep(3 * time.Second)
+		moveHome(sites, homes, "south")
+		require.NoError(t, completeImport(t, south, "north"))
+
+		moveHome(sites, homes, tessel.EachSite)
+		b.billIn(t, north, invoice)
+		require.EqualValues(t, 1, b.charges.Load())
+		moveHome(sites, homes, "south")
+		b.billIn(t, south, invoice)
+		require.EqualValues(t, 1, b.charges.Load(), "the home ran a key that north had used meanwhile")
+	})
+}
+
+func withClocksOff(adjust func(*node.Config), by time.Duration) func(*node.Config) {
+	return func(cfg *node.Config) {
+		adjust(cfg)
+		clock := fault.NewClock(cfg.Env.Clock)
+		clock.Jump(by)
+		cfg.Env.Clock = clock
+	}
 }
 
 // afterNorthIsGone has north run the invoice's key as the home. It returns south, which is then made the home and the only site.

@@ -40,6 +40,8 @@ type keyUse struct{ begun, imported int64 }
 type keyUses struct {
 	mu    sync.Mutex
 	known map[keyUser]keyUse
+	// abandonments are those that this server has stored.
+	abandonments *pb.Abandonments
 	// running are those that could run keys at the last look.
 	running map[keyUser]bool
 	// awaited has the uses that hold this site's keys back, and says of each whether it has surely ended.
@@ -83,8 +85,27 @@ func forgetImports(data *datadir.Folder) error {
 
 // siteKeyUses implements backup.Config.KeyUses. A server that began empty may not have taken the others' yet.
 func (n *lifetime) siteKeyUses() []*pb.KeyUse {
-	n.keyUses.hear(n.roster.View(), nil)
-	return n.keyUses.list()
+	n.keyUses.hear(n.roster.View(), n.cfg.Name, nil)
+	return n.keyUses.forRestore()
+}
+
+// forRestore is list for a site that has had no abandonment, as a restored one has not.
+func (u *keyUses) forRestore() []*pb.KeyUse {
+	uses := u.list()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, use := range uses {
+		if u.isImported(keyUse{use.Begun, use.Imported}) {
+			use.Imported = use.Begun
+		} else {
+			use.Imported = 0
+		}
+	}
+	return uses
+}
+
+func (u *keyUses) isImported(use keyUse) bool {
+	return use.imported >= u.abandonments.ImportMark(use.begun)
 }
 
 func (u *keyUses) take(heard *pb.KeyUse) {
@@ -93,29 +114,30 @@ func (u *keyUses) take(heard *pb.KeyUse) {
 	u.known[user] = keyUse{max(known.begun, heard.Begun), max(known.imported, heard.Imported)}
 }
 
+func (u *keyUses) takeBegun(heard *pb.KeyUse) {
+	u.take(&pb.KeyUse{Site: heard.Site, Place: heard.Place, Begun: heard.Begun})
+}
+
 // hear takes all that this site's servers know, and what the sites that it visits say of themselves.
-func (u *keyUses) hear(view *membership.View, guests []*lifetime) {
+func (u *keyUses) hear(view *membership.View, self string, guests []*lifetime) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	for use := range view.KeyUses() {
-		u.take(use)
+	if stored := view.Heard[self].GetAbandonments(); stored.Last() > u.abandonments.Last() {
+		u.abandonments = stored
+	}
+	for use, abandonments := range view.KeyUses() {
+		// An import must not outlast a crash without the abandonments before it, or it would seem to follow the next one.
+		if abandonments.Last() > u.abandonments.Last() {
+			u.takeBegun(use)
+		} else {
+			u.take(use)
+		}
 	}
 	for _, guest := range guests {
 		for use := range guest.roster.View().KeyUses() {
 			if use.Site == guest.cfg.Site {
-				u.take(&pb.KeyUse{Site: use.Site, Place: use.Place, Begun: use.Begun})
+				u.takeBegun(use)
 			}
-		}
-	}
-}
-
-// doubtImports counts other sites' uses as begun again at an abandonment, since a survivor may have heard of an import and lack its keys.
-func (u *keyUses) doubtImports(own string, abandonedMS int64) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	for user, use := range u.known {
-		if user.site != own {
-			u.known[user] = keyUse{max(use.begun, abandonedMS), use.imported}
 		}
 	}
 }
@@ -124,7 +146,7 @@ func (u *keyUses) doubtImports(own string, abandonedMS int64) {
 func (u *keyUses) noteUsers(view *membership.View, rules *pb.KeyRules, own string, site *pb.SiteMap, nowMS int64) {
 	running, barred := map[keyUser]bool{}, map[uint64]bool{}
 	for name, home := range rules.AcceptedHomes {
-		running[keyUser{home, placeOf(name)}] = true
+		running[keyUser{home, pb.AcceptedPlace(placeOf(name))}] = true
 	}
 	for name := range rules.ForeignHomes {
 		barred[placeOf(name)] = true
@@ -171,12 +193,12 @@ func (u *keyUses) unimported(homes map[string]string, own string, stopped func(s
 		var sites []string
 		place := placeOf(name)
 		for user, use := range u.known {
-			if home == own && user.place == place && user.site != own && use.begun > use.imported {
+			if home == own && pb.IsUseOf(user.place, place) && user.site != own && !u.isImported(use) {
 				sites, u.awaited[user] = append(sites, user.site), stopped(user.site, name)
 			}
 		}
 		if slices.Sort(sites); len(sites) > 0 {
-			unimported[name] = strings.Join(sites, ", ")
+			unimported[name] = strings.Join(slices.Compact(sites), ", ")
 		}
 	}
 	return unimported
@@ -208,10 +230,11 @@ func (u *keyUses) complete(from string) error {
 		ended = append(ended, user)
 	}
 	for _, user := range ended {
-		u.known[user] = keyUse{u.known[user].begun, u.known[user].begun}
+		begun := u.known[user].begun
+		u.known[user] = keyUse{begun, u.abandonments.ImportMark(begun)}
 	}
 	for user, use := range u.known {
-		if user.site == from && use.imported == use.begun {
+		if user.site == from && u.isImported(use) {
 			return nil
 		}
 	}

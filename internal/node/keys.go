@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/cluster/topology"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
@@ -92,9 +93,11 @@ func (n *lifetime) recallKeyHomes(data *datadir.Folder) (keyMemory, error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return memory, err
 	}
-	if err := n.keyUses.recall(data); err != nil {
+	abandonments, err := topology.StoredAbandonments(data, n.cfg.Log)
+	if err = cmp.Or(err, n.keyUses.recall(data)); err != nil {
 		return memory, err
 	}
+	n.keyUses.abandonments = abandonments
 	memory.performed = performed{saved.Actions, saved.Systems}
 	for site, said := range saved.Sites {
 		if len(said.GetHomes()) > 0 {
@@ -143,8 +146,7 @@ func (n *lifetime) compareKeyHomes(ctx context.Context, memory keyMemory) {
 		n.visits.announceKeyHomes(said)
 		news = memory.accepted.hear(n.visits.all(), memory.homes[site], site) || news
 		news = len(n.otherSites()) > 0 && memory.performed.hear(view) || news
-		n.keyUses.hear(view, n.visits.all()) // After the acceptances, so that none is heard without its site's uses.
-		n.keyUses.doubtImports(site, view.Heard[n.cfg.Name].GetAbandonments().Last())
+		n.keyUses.hear(view, n.cfg.Name, n.visits.all()) // After the acceptances, so that none is heard without its site's uses.
 		rules, siteMap := n.keyRules(memory, said), n.maps.Map()
 		if rules != nil {
 			rules.AcceptedHomes = memory.acceptable(rules.ForeignHomes, view, site)

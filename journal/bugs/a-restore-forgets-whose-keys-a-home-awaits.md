@@ -28,10 +28,9 @@ The cost is about 40 bytes in each cut for each site and action, and nothing on 
 - Restored servers know the uses, but not the names of their homes until a host says them. They save those before they announce the wait, and a worker could release first. With several sites a host waits for that announcement anyway. On a site that is alone, hosts are now told the uses and compare for themselves (`node.TestAWorkerThatIsQuickerThanItsRestoredServersWaitsForTheKeysToo`). Tractors run the same check, with no test of their own.
 
 **An abandonment had the same fault.** "Imported" travels by presence and the keys by the log, so a survivor may have only the first. `node.TestAHomeWaitsAgainForAnImportThatAnAbandonmentMayHaveLost` makes that state by copying the file, and the key ran twice.
-Other sites' uses now count as begun again at the time of each abandonment. The numbers still only rise, and one `--complete` ends the wait. The notes do not say when an import was made, so it asks for old ones too.
+Each abandonment now ends all imports, and one `--complete` ends the wait. The notes do not say when an import was made, so it asks for old ones too. At first that went [by the clock](clocks-decided-whether-an-import-counted.md).
 
 **What is left.**
 
-- The numbers are times. An abandonment doubts no import if its clock shows a time from before the old home began.
 - A backup from before the old home last began cannot know of it. Nor can one from before `upgrade finish`, since a site writes no new field until then. The failure model has the row, and the manual the step.
   Version 6 should skip the field, as it does the manifest's addresses, so writing it before the finish would close the second case. That was not tried.

@@ -42,12 +42,12 @@ func (v *View) Disputes(name, home string) bool {
 	return false
 }
 
-// KeyUses yields what each of the site's servers knows of who has used keys.
-func (v *View) KeyUses() iter.Seq[*pb.KeyUse] {
-	return func(yield func(*pb.KeyUse) bool) {
+// KeyUses yields what each of the site's servers knows of who has used keys, with the abandonments that it has stored.
+func (v *View) KeyUses() iter.Seq2[*pb.KeyUse, *pb.Abandonments] {
+	return func(yield func(*pb.KeyUse, *pb.Abandonments) bool) {
 		for _, member := range v.Heard {
 			for _, use := range member.KeyRules.GetUses() {
-				if !yield(use) {
+				if !yield(use, member.Abandonments) {
 					return
 				}
 			}
@@ -87,8 +87,12 @@ func (v *View) joinKeyRules() *pb.KeyRules {
 }
 
 // unimportedUses has one for each site and place, in a fixed order.
-func (v *View) unimportedUses() []*pb.KeyUse {
-	uses := slices.DeleteFunc(slices.Collect(v.KeyUses()), func(use *pb.KeyUse) bool { return use.Begun <= use.Imported })
+func (v *View) unimportedUses() (uses []*pb.KeyUse) {
+	for use, abandonments := range v.KeyUses() {
+		if use.Imported < abandonments.ImportMark(use.Begun) {
+			uses = append(uses, use)
+		}
+	}
 	slices.SortFunc(uses, func(a, b *pb.KeyUse) int {
 		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Place, b.Place), cmp.Compare(b.Begun, a.Begun), cmp.Compare(a.Imported, b.Imported))
 	})

@@ -3,12 +3,14 @@ package topology
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
 // Two abandonments that know nothing of each other begin two histories, and no log or map shows which is the later.
@@ -64,10 +66,18 @@ func (k *Keeper) NoteAbandonments(list *pb.Abandonments) error {
 	return nil
 }
 
-func (k *Keeper) loadAbandonments() error {
+// StoredAbandonments returns a folder's list, or nil if it has none.
+func StoredAbandonments(folder *datadir.Folder, log *slog.Logger) (*pb.Abandonments, error) {
 	stored := new(pb.Abandonments)
-	found, err := k.read(AbandonmentsFile, stored)
-	if found {
+	if found, err := readFile(folder, log, AbandonmentsFile, stored); !found {
+		return nil, err
+	}
+	return stored, nil
+}
+
+func (k *Keeper) loadAbandonments() error {
+	stored, err := StoredAbandonments(k.cfg.Folder, k.cfg.Log)
+	if stored != nil {
 		k.cfg.Roster.Announce(func(p *pb.Presence) { p.Abandonments, p.Dormant = stored, true })
 	}
 	return err

@@ -185,9 +185,13 @@ func (k *Keeper) bind(siteID uint64) error {
 }
 
 func (k *Keeper) read(name string, into proto.Message) (found bool, _ error) {
-	switch err := k.cfg.Folder.Load(name, into); {
+	return readFile(k.cfg.Folder, k.cfg.Log, name, into)
+}
+
+func readFile(folder *datadir.Folder, log *slog.Logger, name string, into proto.Message) (found bool, _ error) {
+	switch err := folder.Load(name, into); {
 	case errors.Is(err, datadir.ErrDamaged):
-		k.cfg.Log.Warn("a damaged file was set aside", "error", err)
+		log.Warn("a damaged file was set aside", "error", err)
 		return false, nil
 	case errors.Is(err, fs.ErrNotExist):
 		return false, nil

@@ -116,11 +116,11 @@ func (x *KeyRules) GetUses() []*KeyUse {
 type KeyUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	// The hash of KIND/ACTION, or the place of the system.
+	// The hash of KIND/ACTION, or the place of the system. Its bits are inverted if this server's site noted the use, on accepting the other as the home.
 	Place uint64 `protobuf:"fixed64,2,opt,name=place,proto3" json:"place,omitempty"`
 	// It rises each time that the site may begin to run them.
 	Begun int64 `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
-	// What begun was when an operator last said that this server's site has all those keys.
+	// What begun was when an operator last said that this server's site has all those keys, plus the number of that site's abandonments then.
 	Imported      int64 `protobuf:"varint,4,opt,name=imported,proto3" json:"imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

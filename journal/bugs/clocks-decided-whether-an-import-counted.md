@@ -1,0 +1,37 @@
+# Clocks decided whether an import counted
+
+A new key home [waits](a-key-ran-again-at-its-new-home.md) while another site's `begun` is above `imported`. `begun` is a time, so that it rises in a site that has lost its files. Two places compared it with another site's clock.
+
+## After an abandonment
+
+**The bug.** An abandonment raised each `begun` to its own time, to [end the imports](a-restore-forgets-whose-keys-a-home-awaits.md) that it may have lost. On a survivor whose clock was an hour behind, that raised nothing, and an invoice was charged twice.
+`node.TestAHomeWaitsAgainForAnImportThatAnAbandonmentMayHaveLost` shows it.
+
+| Option | Outcome |
+| --- | --- |
+| Date the abandonment after every `begun` | Its time also sets epochs and says what is lost, so a wrong clock in another site would move those. Not built. |
+| Raise `begun` by one at each abandonment | Each server would do it, again after each restart, and nothing says that it was done. Not built. |
+| A field that names the last abandonment before the import | Sound, but a new field. Not built. |
+| `imported` is `begun` plus the number of abandonments | Chosen. Both only rise, so the sum rises when either does. No field, and no clock. |
+
+The sum needs three things:
+
+- A restored site counts from none, so a backup has the numbers without the count (`node.TestARestoredHomeWaitsAsItDidAfterAnAbandonment`).
+- A server takes an import only once it has stored the abandonments before it. Otherwise it could crash between the two, and the import would seem to follow the next (`node.TestAServerTakesAnImportOnlyOnceItHasStoredTheAbandonmentsBeforeIt`).
+- A server reads its list before it first announces whose keys it awaits.
+
+## With no loss at all
+
+**The bug.** I had taken the abandonment for the only case. But south also wrote north's `begun`, by its own clock, on accepting north as the home. With that clock an hour ahead, south became the home and imported.
+Both then said `each`, and north charged an invoice. North's new `begun` was below the old import, so south, as the home once more, charged it again.
+`node.TestAHomeWhoseClockWasAheadStillNoticesThatAnotherSiteBeganAgain` shows it.
+
+| Option | Outcome |
+| --- | --- |
+| North takes south's number for itself | North may never hear it: an acceptance needs a link in one direction only. Not built. |
+| South adds one, with no clock | North's next number may still be no higher. Not built. |
+| South's note is a row of its own, under the inverted place | Chosen. Each number rises in one site alone, and the home waits for both. It costs one more row for each home that a site has accepted. |
+
+## What is left
+
+A site that is restored from before it last began has only its own clock to get above that. It matters if the site also runs keys unknown to the home: it is cut off, and is given `each`. The failure model has that row.
