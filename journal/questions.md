@@ -40,7 +40,7 @@ A kind now has one handler for each command that it asks, found by the receiver'
 A kind with no handler for late replies simply refuses them, and the host turns back whatever is refused. That one rule also covers an operator's discard.
 An answer's message has no command, so code that knows nothing of questions cannot run a returned reply as one. The kind `log` would have appended it.
 
-A discard returns a reply only if the asker cannot have it. So neither a possible repeat after a restore nor one that may have set out is returned: a lost grant idles a tractor, and a false return gives it to two jobs.
+A discard returns a reply only if the asker cannot have it. So neither a possible repeat after a restore nor one that may have set out is returned by it: a lost grant idles a tractor, and a false return gives it to two jobs.
 
 ## Answering for a retired subject
 
@@ -106,7 +106,7 @@ That run had no stale questions. The dispatcher first refused all of those in on
 ## What to do first
 
 1. A question that is unanswered long past its time shows only in `describe`. Its asker's due time shows the delay, but nothing lists a dispatcher that has lost the `Question`, and no operator can end it.
-2. A refusal from a retired subject is lost if the shard that took it is abandoned, or that site is restored after 4 MiB of later deliveries. The question then times out. A returned reply [is sent again](bugs/a-returned-reply-was-lost.md), and that file says what is left.
+2. A refusal from a retired subject is lost if the shard that took it is abandoned, or that site is restored after 4 MiB of later deliveries. The question then times out. A returned reply [is sent again](bugs/a-returned-reply-was-lost.md).
 3. A receiver is not told of a timeout or a withdrawal, so a job that asks again and again leaves a question each time. Replacing an asker's earlier one is the application's to do.
 
 ## Every pair

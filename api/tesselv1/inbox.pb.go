@@ -550,7 +550,7 @@ type Delivery struct {
 	// As in Message.
 	Question *Question `protobuf:"bytes,6,opt,name=question,proto3" json:"question,omitempty"`
 	Answer   *Answer   `protobuf:"bytes,7,opt,name=answer,proto3" json:"answer,omitempty"`
-	// Set on either if it was parked as a possible repeat. Its sender is not told that it was discarded.
+	// Set on either while it is a possible repeat that no operator has ruled to be new. Its sender is not told that it was discarded.
 	MayRepeat     bool `protobuf:"varint,8,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -147,7 +147,9 @@ type Answer struct {
 	// Set in place of a reply.
 	Refusal *Refusal `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Set on a reply that is on its way back to the subject that gave it. It says why the asker did not take it.
-	Returned      *Refusal `protobuf:"bytes,4,opt,name=returned,proto3" json:"returned,omitempty"`
+	Returned *Refusal `protobuf:"bytes,4,opt,name=returned,proto3" json:"returned,omitempty"`
+	// Each returned reply has it. So does one in its asker's inbox, unless the era and leaps are both zero.
+	Origin        *ReplyOrigin `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,84 @@ func (x *Answer) GetReturned() *Refusal {
 	return nil
 }
 
+func (x *Answer) GetOrigin() *ReplyOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// ReplyOrigin names the step that gave a reply, so that the replier's shard can tell whether it has lost that step since.
+type ReplyOrigin struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// These tell a position from its other uses. A restore changes the first, and an abandonment the second.
+	Era   uint64 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	Leaps uint64 `protobuf:"varint,3,opt,name=leaps,proto3" json:"leaps,omitempty"`
+	// The asker may have had the reply before, from a step that was lost. It has retired, so the ruling falls to the replier.
+	MayRepeat     bool `protobuf:"varint,4,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplyOrigin) Reset() {
+	*x = ReplyOrigin{}
+	mi := &file_tessel_v1_question_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplyOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplyOrigin) ProtoMessage() {}
+
+func (x *ReplyOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_question_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplyOrigin.ProtoReflect.Descriptor instead.
+func (*ReplyOrigin) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_question_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReplyOrigin) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ReplyOrigin) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *ReplyOrigin) GetLeaps() uint64 {
+	if x != nil {
+		return x.Leaps
+	}
+	return 0
+}
+
+func (x *ReplyOrigin) GetMayRepeat() bool {
+	if x != nil {
+		return x.MayRepeat
+	}
+	return false
+}
+
 // QuestionTimer marks a timer as the record of an open question.
 type QuestionTimer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -226,7 +306,7 @@ type QuestionTimer struct {
 
 func (x *QuestionTimer) Reset() {
 	*x = QuestionTimer{}
-	mi := &file_tessel_v1_question_proto_msgTypes[2]
+	mi := &file_tessel_v1_question_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +318,7 @@ func (x *QuestionTimer) String() string {
 func (*QuestionTimer) ProtoMessage() {}
 
 func (x *QuestionTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_question_proto_msgTypes[2]
+	mi := &file_tessel_v1_question_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +331,7 @@ func (x *QuestionTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuestionTimer.ProtoReflect.Descriptor instead.
 func (*QuestionTimer) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_question_proto_rawDescGZIP(), []int{2}
+	return file_tessel_v1_question_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *QuestionTimer) GetId() string {
@@ -293,7 +373,7 @@ type QuestionCause struct {
 
 func (x *QuestionCause) Reset() {
 	*x = QuestionCause{}
-	mi := &file_tessel_v1_question_proto_msgTypes[3]
+	mi := &file_tessel_v1_question_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +385,7 @@ func (x *QuestionCause) String() string {
 func (*QuestionCause) ProtoMessage() {}
 
 func (x *QuestionCause) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_question_proto_msgTypes[3]
+	mi := &file_tessel_v1_question_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +398,7 @@ func (x *QuestionCause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuestionCause.ProtoReflect.Descriptor instead.
 func (*QuestionCause) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_question_proto_rawDescGZIP(), []int{3}
+	return file_tessel_v1_question_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *QuestionCause) GetId() string {
@@ -352,7 +432,7 @@ type OpenQuestion struct {
 
 func (x *OpenQuestion) Reset() {
 	*x = OpenQuestion{}
-	mi := &file_tessel_v1_question_proto_msgTypes[4]
+	mi := &file_tessel_v1_question_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +444,7 @@ func (x *OpenQuestion) String() string {
 func (*OpenQuestion) ProtoMessage() {}
 
 func (x *OpenQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_question_proto_msgTypes[4]
+	mi := &file_tessel_v1_question_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +457,7 @@ func (x *OpenQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenQuestion.ProtoReflect.Descriptor instead.
 func (*OpenQuestion) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_question_proto_rawDescGZIP(), []int{4}
+	return file_tessel_v1_question_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OpenQuestion) GetId() string {
@@ -422,12 +502,19 @@ const file_tessel_v1_question_proto_rawDesc = "" +
 	"\x18tessel/v1/question.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/trace.proto\"L\n" +
 	"\bQuestion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
-	"\x02by\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02by:\x04\xf8\xf3(\a\"\xa2\x01\n" +
+	"\x02by\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02by:\x04\xf8\xf3(\a\"\xd2\x01\n" +
 	"\x06Answer\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\tR\bquestion\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12,\n" +
 	"\arefusal\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12.\n" +
-	"\breturned\x18\x04 \x01(\v2\x12.tessel.v1.RefusalR\breturned:\x04\xf8\xf3(\a\"\x87\x01\n" +
+	"\breturned\x18\x04 \x01(\v2\x12.tessel.v1.RefusalR\breturned\x12.\n" +
+	"\x06origin\x18\x05 \x01(\v2\x16.tessel.v1.ReplyOriginR\x06origin:\x04\xf8\xf3(\a\"v\n" +
+	"\vReplyOrigin\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x14\n" +
+	"\x05leaps\x18\x03 \x01(\x04R\x05leaps\x12\x1d\n" +
+	"\n" +
+	"may_repeat\x18\x04 \x01(\bR\tmayRepeat:\x04\xf8\xf3(\a\"\x87\x01\n" +
 	"\rQuestionTimer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +
@@ -466,30 +553,32 @@ func file_tessel_v1_question_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_question_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_question_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tessel_v1_question_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tessel_v1_question_proto_goTypes = []any{
 	(QuestionPart)(0),             // 0: tessel.v1.QuestionPart
 	(*Question)(nil),              // 1: tessel.v1.Question
 	(*Answer)(nil),                // 2: tessel.v1.Answer
-	(*QuestionTimer)(nil),         // 3: tessel.v1.QuestionTimer
-	(*QuestionCause)(nil),         // 4: tessel.v1.QuestionCause
-	(*OpenQuestion)(nil),          // 5: tessel.v1.OpenQuestion
-	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
-	(*Refusal)(nil),               // 7: tessel.v1.Refusal
-	(*Trace)(nil),                 // 8: tessel.v1.Trace
+	(*ReplyOrigin)(nil),           // 3: tessel.v1.ReplyOrigin
+	(*QuestionTimer)(nil),         // 4: tessel.v1.QuestionTimer
+	(*QuestionCause)(nil),         // 5: tessel.v1.QuestionCause
+	(*OpenQuestion)(nil),          // 6: tessel.v1.OpenQuestion
+	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
+	(*Refusal)(nil),               // 8: tessel.v1.Refusal
+	(*Trace)(nil),                 // 9: tessel.v1.Trace
 }
 var file_tessel_v1_question_proto_depIdxs = []int32{
-	6, // 0: tessel.v1.Question.by:type_name -> google.protobuf.Timestamp
-	7, // 1: tessel.v1.Answer.refusal:type_name -> tessel.v1.Refusal
-	7, // 2: tessel.v1.Answer.returned:type_name -> tessel.v1.Refusal
-	8, // 3: tessel.v1.QuestionTimer.trace:type_name -> tessel.v1.Trace
-	0, // 4: tessel.v1.QuestionCause.part:type_name -> tessel.v1.QuestionPart
-	6, // 5: tessel.v1.OpenQuestion.by:type_name -> google.protobuf.Timestamp
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 0: tessel.v1.Question.by:type_name -> google.protobuf.Timestamp
+	8, // 1: tessel.v1.Answer.refusal:type_name -> tessel.v1.Refusal
+	8, // 2: tessel.v1.Answer.returned:type_name -> tessel.v1.Refusal
+	3, // 3: tessel.v1.Answer.origin:type_name -> tessel.v1.ReplyOrigin
+	9, // 4: tessel.v1.QuestionTimer.trace:type_name -> tessel.v1.Trace
+	0, // 5: tessel.v1.QuestionCause.part:type_name -> tessel.v1.QuestionPart
+	7, // 6: tessel.v1.OpenQuestion.by:type_name -> google.protobuf.Timestamp
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_question_proto_init() }
@@ -506,7 +595,7 @@ func file_tessel_v1_question_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_question_proto_rawDesc), len(file_tessel_v1_question_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,3 +96,17 @@ func TestATakeoverUndoesATimeoutOnBoardAndTheQuestionEndsAshore(t *testing.T) {
 		require.Equal(t, []int{0, 1}, []int{y.callsHeardBy(craneRadio), y.callsHeardBy(tr.subject)})
 	}, withTLS, withRadios)
 }
+
+// A reply now has leaps, which its return must name for the replier's shard to know its step.
+func TestRepliesReturnFromAndToATractorWithNoRulingAfterAnAbandonment(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.radioTractor(craneRadio)
+		y.loseWhatFollows(func() {})
+		tr.awaitHolding()
+		tr.askRadio(y.client, tr.subject, craneRadio, time.Second)
+		tr.askRadio(y.client, craneRadio, tr.subject, time.Second)
+		y.await("both replies return", func() bool { return y.callsHeardBy(craneRadio) == 110 && y.callsHeardBy(tr.subject) == 110 })
+		require.True(t, tr.Status().Holds)
+		require.Zero(t, tr.describe().RejectedCount)
+	}, withTLS, withRadios)
+}

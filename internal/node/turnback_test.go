@@ -145,3 +145,52 @@ func TestAReplyThatARestoredAskerTurnsBackAgainAwaitsARuling(t *testing.T) {
 		require.Len(t, west.notes(), len(returnedOnce)+1, "the operator has the last word")
 	})
 }
+
+// retry rules that the one item which is held is to run.
+func (s *clerksSite) retry() {
+	_, err := s.client.API().RetryParked(s.T.Context(), &tesselv1.RetryParkedRequest{Subject: s.clerk, Id: s.held().Id})
+	require.NoError(s.T, err)
+}
+
+func TestALateReplyReturnsOnlyToASubjectThatStillHasItsStep(t *testing.T) {
+	longtest.Only(t)
+	withClerks(t, nil, func(t *testing.T, east, west *clerksSite) {
+		east.write(memo{westClerk, "later", time.Second})
+		require.Equal(t, []string{"later: timeout"}, east.notes())
+		withoutReply := west.backUp()
+		withReply := replyUnheard(east, west)
+		want := []string{"later", "T-17 returned as late"}
+		require.Equal(t, want, west.notes())
+		crowdOut(east) // The return is sent again from the journal.
+
+		withReply()
+		require.Equal(t, want, west.notes())
+		require.Zero(t, west.describe().ParkedCount)
+
+		withoutReply()
+		require.Equal(t, []string{"later"}, west.notes(), "it frees what it has not granted")
+		require.Contains(t, west.held().Failure.Reason, "a reply whose step may have been lost")
+	})
+}
+
+// The lost steps sent the asker a plain message. So the reply looks like a repeat, and is none.
+func TestARetiredAskerReturnsAPossibleRepeatForARuling(t *testing.T) {
+	longtest.Only(t)
+	withClerks(t, nil, func(t *testing.T, east, west *clerksSite) {
+		restore := west.backUp()
+		west.write(memo{eastClerk, "lost", 0})
+		require.Equal(t, []string{"lost"}, east.notes())
+		westward := west.Servers()
+		west.Kill(westward...)
+		east.write(memo{westClerk, "first", time.Second})
+		require.Equal(t, []string{"lost", "first: timeout"}, east.notes())
+		east.write(memo{eastClerk, "last", 0})
+		time.Sleep(time.Second)
+
+		restore()
+		require.Equal(t, []string{"first"}, west.notes())
+		require.Contains(t, west.held().Failure.Reason, "a reply that its asker may have had before")
+		west.retry()
+		require.Equal(t, []string{"first", "seen returned as retired"}, west.notes())
+	})
+}

@@ -135,7 +135,7 @@ func (m *Machine) takeMessages(q queue, front *pb.OutboxItems) (count int, full 
 				item.EchoMs, item.EchoUntilUnixMs = echo.Fields()
 			}
 			if exchange {
-				message.Question, message.Answer, message.MayRepeat = outboxItem.GetMessage().Question, outboxItem.GetMessage().Answer, mayRepeat
+				message.Question, message.Answer, message.MayRepeat = sent.Question, answerAsDelivered(outboxItem), mayRepeat
 				full = m.checkExchangeable(h)
 			}
 			if full == nil && (!exchange || !h.Retired) {
@@ -145,11 +145,11 @@ func (m *Machine) takeMessages(q queue, front *pb.OutboxItems) (count int, full 
 				break
 			}
 			var doubt *tesselv1.Refusal
-			if outboxItem.Reply != nil {
+			if sent.Answer.GetReturned() != nil {
 				doubt = m.doubtOfReturn(h, to, outboxItem)
 			}
 			switch {
-			case h.Retired && m.outboxes.turnBack(h, item, outboxItem):
+			case h.Retired && m.outboxes.turnBack(h, item):
 				dropped = true
 			case (mayRepeat || doubt != nil) && !h.Retired:
 				in.holdForRuling(item, cmp.Or(doubt, errMayRepeat))

@@ -210,6 +210,12 @@ func (pk *parkingStore) ruleNew(h *head, id uint64) *tesselv1.Refusal {
 			return wrongState("item %d of %s waits behind item %d, from the same sender", id, h.subject, first.Id)
 		}
 		row.Failure = nil
+		if message := row.Item.GetMessage(); message.GetMayRepeat() { // It may now return as any other does.
+			pk.countParked(h, row.Item, -1)
+			message.MayRepeat = false
+			pk.countParked(h, row.Item, 1)
+			pk.save(h)
+		}
 		pk.writeParked(h, sender, row)
 		pk.retries.set(retry{parkedAlarm, h.subject, string(sender)}, pk.clock, 0)
 	}

@@ -73,6 +73,8 @@ func (a *applying) checkExchange(m *tesselv1.Message) *tesselv1.Refusal {
 		return cmp.Or(checkQuestionID(q.Id), checkTime(q.By))
 	case q != nil || m.Command != "" || answer.Refusal != nil && (answer.Returned != nil || len(m.Data) > 0):
 		return invalid("an answer has no command, is no question, and has either a reply or a refusal")
+	case answer.Origin != nil && answer.Returned == nil:
+		return invalid("only a reply that returns names its origin")
 	default:
 		why := cmp.Or(answer.Refusal, answer.Returned)
 		return cmp.Or(checkQuestionID(answer.Question), checkName("a command's name", answer.Command), checkName("a refusal's code", why.GetCode()), checkReason(why.GetReason()))

@@ -277,9 +277,13 @@ func (v *view) noteRestoration(h *head, image *pb.Image) {
 // noteEra records where a journal goes on after a restore. It comes before an entry's outbox items, and before the entry begins an epoch.
 func (rc *recovery) noteEra(h *head, entry *tesselv1.Entry) {
 	if floor := rc.restored.GetEpochFloor(); entry.Begin != nil && h.Epoch < floor && rc.follows(marksGoByEra) {
-		h.rare().Eras = append(h.rare().Eras, &pb.EraStart{Floor: floor, After: entry.Position - 1, Leaps: h.rare().Leaps})
+		h.rare().Eras = append(h.rare().Eras, h.eraFrom(floor, entry.Position-1))
 		h.rare().Leaps = 0
 	}
+}
+
+func (h *head) eraFrom(floor, after uint64) *pb.EraStart {
+	return &pb.EraStart{Floor: floor, After: after, Leaps: h.rare().Leaps}
 }
 
 // mostPlainEpochs is above any epoch of a site that has lost no steps, and below any that follows a restore or an abandonment.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -61,29 +60,21 @@ func Returns(tables Reader, envelope *pb.OutboxItems, after *pb.OutboxItem) (ret
 	return returns, err
 }
 
-// cameWith stands in for the outbox item of a message in an inbox, which has only its position. Of the eras and leaps that
-// it may have, this takes the earliest. So it may wrongly seem to be from a lost step, but never wrongly from one that stands.
-func (v *view) cameWith(to string, m *tesselv1.Delivery) *pb.OutboxItem {
-	single, _ := v.get(senderTable.of(to).last(m.From))
-	var earliest *pb.OutboxItem
-	for _, last := range slices.Concat(marksFrom(single).Last, read[pb.Marks](v, marksTable.of(to).last(m.From)).GetLast()) {
-		if last.Position >= m.Position && (earliest == nil || bytes.Compare(markOf(last)[placeBytes:], markOf(earliest)[placeBytes:]) < 0) {
-			earliest = last
-		}
-	}
-	return &pb.OutboxItem{Position: m.Position, Era: earliest.GetEra(), Leaps: earliest.GetLeaps()}
-}
+const ruleOnReturn = "; retry it by its id if this journal has that reply, its asker's did not take it, and no other return of it has come, and otherwise discard it"
 
-var errReplyWasLost = refusal.New(refusal.MayRepeat,
-	"this returns a reply whose step may have been lost in a restore or an abandonment; retry it by its id if the journal has that reply and no other return of it has come, and otherwise discard it")
+var (
+	errReplyWasLost   = refusal.New(refusal.MayRepeat, "this returns a reply whose step may have been lost in a restore or an abandonment"+ruleOnReturn)
+	errReplyMayRepeat = refusal.New(refusal.MayRepeat, "this returns a reply that its asker may have had before, from a step that was lost"+ruleOnReturn)
+)
 
-// doubtOfReturn says why a reply that a retired subject turned back needs a ruling, or returns nil. A false return would free a grant twice.
+// doubtOfReturn says why a reply that comes back needs a ruling, or returns nil. A false return would free a grant twice.
 func (m *Machine) doubtOfReturn(h *head, to *receiver, back *pb.OutboxItem) *tesselv1.Refusal {
-	reply := bare(back.Reply)
-	reply.Leaps &= 1<<foundingShift - 1
-	if reply.Position > h.position || cutBefore(reply, m.cuts(h.subject)) != nil ||
-		to.q.abroad() && !inJournal(reply, erasOf(h, m.restored.GetEpochFloor())) {
+	origin := back.GetMessage().Answer.Origin
+	if !m.hasStep(h, origin, to.q.abroad()) {
 		return errReplyWasLost
+	}
+	if origin.GetMayRepeat() {
+		return errReplyMayRepeat
 	}
 	// A shard that forgets a return is sent the reply again, as an echo. The retired journal has no cut or new era to show that.
 	// Within a site only an abandonment makes it forget, and the one mark there does not say what came before.
@@ -95,4 +86,15 @@ func (m *Machine) doubtOfReturn(h *head, to *receiver, back *pb.OutboxItem) *tes
 		return errMayRepeat
 	}
 	return nil
+}
+
+// hasStep reports whether a subject's journal still has the step that gave a reply. A restore takes a whole site back, so only an asker abroad outlasts one.
+func (m *Machine) hasStep(h *head, origin *tesselv1.ReplyOrigin, abroad bool) bool {
+	reply := &pb.OutboxItem{Position: origin.GetPosition(), Era: origin.GetEra(), Leaps: origin.GetLeaps() & (1<<foundingShift - 1)}
+	floor := m.restored.GetEpochFloor()
+	eras := erasOf(h, floor)
+	if h.Epoch < floor { // Its next entry will record this.
+		eras = append(slices.Clip(eras), h.eraFrom(floor, h.position))
+	}
+	return reply.Position <= h.position && cutBefore(reply, m.cuts(h.subject)) == nil && (!abroad || inJournal(reply, eras))
 }

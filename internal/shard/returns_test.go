@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -35,7 +36,7 @@ func (r *rig) returns() (pages [][]uint64) {
 		}
 		var positions []uint64
 		for _, after = range page {
-			positions = append(positions, after.Reply.Position)
+			positions = append(positions, after.GetMessage().Answer.Origin.Position)
 		}
 		pages = append(pages, positions)
 	}
@@ -165,5 +166,103 @@ func TestAReplyThatIsTurnedBackAgainAfterALossAwaitsARuling(t *testing.T) {
 			require.Len(t, replier.inbox(desk), 1, asker)
 			require.Equal(t, hadFirst, replier.Query(st.Describe(desk)).GetDescription().ParkedCount == 1, asker)
 		}
+	}
+}
+
+// returnLate has a live asker send back the first reply in its inbox.
+func (r *rig) returnLate(asker string) {
+	item := r.inbox(asker)[0]
+	back := shard.TurnBack(item.GetMessage(), refusal.New(refusal.Late, "it is"))
+	r.ok(r.step(asker, &entry{Takes: item.Sequence, EchoMs: item.EchoMs, EchoUntilUnixMs: item.EchoUntilUnixMs, Messages: []*tesselv1.Message{back}}))
+}
+
+// isHeld delivers an asker's return, and reports whether it awaits a ruling.
+func (r *rig) isHeld(asker *rig) bool {
+	back := asker.fronts()[0]
+	back.ToForcings = nil
+	r.ok(st.Deliver(back))
+	parked := r.Query(st.Describe(desk)).GetDescription().ParkedCount
+	require.EqualValues(r, 1, len(r.inbox(desk))+int(parked))
+	return parked == 1
+}
+
+func TestALiveAskersReturnAwaitsARulingIfItsReplyWasLost(t *testing.T) {
+	const here, abroad = "yard/job/alive", "far/job/alive"
+	abandoned := func(r *rig) { require.Nil(t, r.forced(r.step(desk, new(entry))).Refusal) }
+	asleep := func(r *rig) { r.restore(floor, ranOnMS) }
+	restored := func(r *rig) {
+		asleep(r)
+		r.ok(r.beginAt(desk, floor+1))
+	}
+	// The desk keeps two entries, and then may write a third.
+	for name, c := range map[string]struct {
+		asker                string
+		goOn                 func(*rig)
+		position, era, leaps uint64
+		held                 bool
+	}{
+		"past the end":                       {asker: here, goOn: func(*rig) {}, position: 3, held: true},
+		"before an abandonment":              {asker: here, goOn: abandoned, position: 2},
+		"abandoned":                          {asker: here, goOn: abandoned, position: 3, held: true},
+		"after an abandonment":               {asker: here, goOn: abandoned, position: 3, leaps: 2},
+		"abandoned, from abroad":             {asker: abroad, goOn: abandoned, position: 3, leaps: 7 << 32, held: true},
+		"before a restore":                   {asker: abroad, goOn: restored, position: 2, leaps: 7 << 32},
+		"past the backup":                    {asker: abroad, goOn: restored, position: 3, held: true},
+		"after a restore":                    {asker: abroad, goOn: restored, position: 3, era: floor},
+		"of another restore":                 {asker: abroad, goOn: restored, position: 2, era: floor - 1, held: true},
+		"before a restore, with no step yet": {asker: abroad, goOn: asleep, position: 2},
+		"of a later abandonment":             {asker: abroad, goOn: restored, position: 2, leaps: 2, held: true},
+		"the same, with no step yet":         {asker: abroad, goOn: asleep, position: 2, leaps: 2, held: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			asker, replier, reply := newRig(t), newRig(t), replyTo(c.asker, c.position, nil)
+			sent := reply.GetDeliver().OutboxItems[0]
+			sent.Era, sent.Leaps = c.era, c.leaps
+			asker.ok(asker.begin(c.asker, runA))
+			asker.ok(reply)
+			asker.returnLate(c.asker)
+			replier.ok(replier.begin(desk, runA))
+			replier.ok(replier.step(desk, new(entry)))
+			c.goOn(replier)
+			require.Equal(t, c.held, replier.isHeld(asker))
+		})
+	}
+}
+
+func TestAReplyThatMayRepeatIsRuledOnOnce(t *testing.T) {
+	const asker = "yard/job/1"
+	retire := func(r *rig) { r.ok(r.step(asker, &entry{Retires: new(tesselv1.Retirement)})) }
+	ruleNew := func(r *rig) {
+		r.ok(&pb.Command{Command: &pb.Command_Unpark{Unpark: &pb.Unpark{Subject: asker, Id: r.Query(st.Describe(asker)).GetDescription().Parked[0].Id}}})
+		r.tick()
+	}
+	// The desk's lost steps sent the asker something else.
+	repeat := func(r *rig) {
+		again := replyTo(asker, 1, nil)
+		again.GetDeliver().FromCuts = []*pb.OutboxItem{{Position: 1, Leaps: 2}}
+		sent := again.GetDeliver().OutboxItems[0]
+		sent.Leaps, sent.EchoMs = 2, 5
+		r.ok(again)
+	}
+	for name, c := range map[string]struct {
+		steps []func(*rig)
+		held  bool
+	}{
+		"at the replier, if the asker has retired": {[]func(*rig){retire, repeat}, true},
+		"at the asker, which finds it late":        {[]func(*rig){repeat, ruleNew, func(r *rig) { r.returnLate(asker) }}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, replier, lost := newRig(t), newRig(t), replyTo(asker, 1, nil)
+			lost.GetDeliver().OutboxItems[0].Content = &pb.OutboxItem_Message{Message: &tesselv1.Message{To: asker, Command: "do"}}
+			r.ok(r.begin(asker, runA))
+			r.ok(lost)
+			r.ok(r.taking(asker, nil))
+			for _, step := range c.steps {
+				step(r)
+			}
+			require.Zero(t, r.Query(st.Describe(asker)).GetDescription().ParkedCount)
+			replier.ok(replier.begin(desk, runA))
+			require.Equal(t, c.held, replier.isHeld(r))
+		})
 	}
 }

@@ -67,7 +67,7 @@ func (m *Machine) closeInbox(h *head) {
 	for _, item := range m.inbox(h, 0, page{items: unbounded, bytes: unbounded}).Items {
 		m.inboxes.dequeue(h, item)
 		switch {
-		case item.ParkedId == 0 && m.outboxes.turnBack(h, item, nil):
+		case item.ParkedId == 0 && m.outboxes.turnBack(h, item):
 		case item.GetMessage() != nil && item.ParkedId == 0 && m.dropsLate(h):
 		case item.GetMessage() != nil, item.GetRequest() != nil:
 			item.Discard = nil // No entry can record that now.
@@ -80,7 +80,7 @@ func (m *Machine) closeInbox(h *head) {
 		return
 	}
 	for _, row := range rowsUnder[tesselv1.Parked](m.view, parkedTable.of(h.subject)) {
-		if m.parking.strand(h, row); m.outboxes.turnBack(h, row.Item, nil) {
+		if m.parking.strand(h, row); m.outboxes.turnBack(h, row.Item) {
 			m.parking.removeParked(h, SenderOf(row.Item), row)
 		}
 	}

@@ -21,16 +21,33 @@ func TurnBack(m *tesselv1.Delivery, why *tesselv1.Refusal) *tesselv1.Message {
 	switch answer := m.Answer; {
 	case m.Question != nil:
 		return &tesselv1.Message{To: m.From, Answer: &tesselv1.Answer{Question: m.Question.Id, Command: m.Command, Refusal: why}, Trace: m.Trace}
-	case answer == nil || answer.Refusal != nil || answer.Returned != nil:
+	case !isReply(answer):
 		return nil
 	default:
-		return &tesselv1.Message{To: m.From, Data: m.Data, Answer: &tesselv1.Answer{Question: answer.Question, Command: answer.Command, Returned: why}, Trace: m.Trace}
+		origin := &tesselv1.ReplyOrigin{Position: m.Position, Era: answer.Origin.GetEra(), Leaps: answer.Origin.GetLeaps(), MayRepeat: m.MayRepeat}
+		return &tesselv1.Message{To: m.From, Data: m.Data, Answer: &tesselv1.Answer{Question: answer.Question, Command: answer.Command, Returned: why, Origin: origin}, Trace: m.Trace}
 	}
 }
 
+// isReply takes any answer, or nil.
+func isReply(answer *tesselv1.Answer) bool {
+	return answer != nil && answer.Refusal == nil && answer.Returned == nil
+}
+
+// answerAsDelivered adds to a reply what its return will need beyond its position. Until steps are lost, that is nothing within a site.
+func answerAsDelivered(outboxItem *pb.OutboxItem) *tesselv1.Answer {
+	answer := outboxItem.GetMessage().Answer
+	if isReply(answer) && (outboxItem.Era != 0 || outboxItem.Leaps != 0) {
+		answer = answer.CloneVT()
+		answer.Origin = &tesselv1.ReplyOrigin{Position: outboxItem.Position, Era: outboxItem.Era, Leaps: outboxItem.Leaps}
+	}
+	return answer
+}
+
 // delivery is a message as its receiver gets it.
-func delivery(from string, m *tesselv1.Message) *tesselv1.Delivery {
-	return &tesselv1.Delivery{From: from, Command: m.Command, Data: m.Data, Question: m.Question, Answer: m.Answer, Trace: m.Trace}
+func delivery(from string, outboxItem *pb.OutboxItem) *tesselv1.Delivery {
+	m := outboxItem.GetMessage()
+	return &tesselv1.Delivery{From: from, Position: outboxItem.Position, Command: m.Command, Data: m.Data, Question: m.Question, Answer: answerAsDelivered(outboxItem), Trace: m.Trace}
 }
 
 // checkExchangeable says why a question or an answer must wait with its sender. In the inbox of an older tractor, nothing would say why it waits.
@@ -45,22 +62,14 @@ func (m *Machine) checkExchangeable(h *head) *tesselv1.Refusal {
 }
 
 // turnBack answers for a retired subject, if the item is a question or an answer, and reports whether it is. The caller saves the head.
-// came is the outbox item that brings it, or nil if it had been waiting.
-func (ob *outboxStore) turnBack(h *head, item *tesselv1.InboxItem, came *pb.OutboxItem) bool {
+func (ob *outboxStore) turnBack(h *head, item *tesselv1.InboxItem) bool {
 	message := item.GetMessage()
 	if !IsExchanged(message) {
 		return false
 	}
-	// The asker may have taken the first of a repeated reply, and its sender must not free what that granted.
-	if back := TurnBack(message, Retired(h.subject)); back != nil && (!message.MayRepeat || message.Question != nil) {
+	if back := TurnBack(message, Retired(h.subject)); back != nil {
 		d := &draft{head: h, entry: &tesselv1.Entry{Position: h.position}}
 		outboxItem := &pb.OutboxItem{Content: &pb.OutboxItem_Message{Message: back}, EchoMs: item.EchoMs, EchoUntilUnixMs: item.EchoUntilUnixMs}
-		if back.Answer.Returned != nil {
-			if came == nil {
-				came = ob.cameWith(h.subject, message)
-			}
-			outboxItem.Reply = &pb.OutboxItem{Position: came.Position, Era: came.Era, Leaps: came.Leaps}
-		}
 		d.send(toSubject, back.To, firstTurnedBack+int(h.rare().TurnedBack), outboxItem)
 		h.rare().TurnedBack++
 		ob.commitOutboxItems(d)
@@ -72,8 +81,9 @@ func (ob *outboxStore) turnBack(h *head, item *tesselv1.InboxItem, came *pb.Outb
 func (ob *outboxStore) turnBackDiscarded(h *head, q queue, outboxItems []*pb.OutboxItem, req *tesselv1.DiscardMessagesRequest) {
 	why := &tesselv1.Refusal{Code: string(refusal.Discarded), Reason: refusal.Clip("discarded by " + req.By + ": " + req.Reason)}
 	for _, outboxItem := range outboxItems {
-		if back := TurnBack(delivery(q.from, outboxItem.GetMessage()), why); back != nil && !ob.mayHaveSetOut(q, outboxItem) {
-			ob.inboxes.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Message{Message: delivery(q.to, back)}})
+		if back := TurnBack(delivery(q.from, outboxItem), why); back != nil && !ob.mayHaveSetOut(q, outboxItem) {
+			message := delivery(q.to, &pb.OutboxItem{Content: &pb.OutboxItem_Message{Message: back}})
+			ob.inboxes.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Message{Message: message}})
 		}
 	}
 }

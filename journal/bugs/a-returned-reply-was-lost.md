@@ -45,8 +45,6 @@ Any other message costs one more comparison, with a field that is not set.
 | A discard | `shard.TestOnlyAReturnThatWasDeliveredCanBeSentAgain` |
 | Expiry | `shard.TestAReturnExpiresWithTheHistoryOfItsAge` |
 
-## What to do first
+## What was left
 
-1. A return from an asker that has *not* retired is a message of its journal, and names no step. It still reaches a replier that has lost the reply, as an echo, and the handler must check. Its entry would have to record what the reply came with.
-2. A retired asker drops a reply that may repeat a lost one. If it is in truth the first, because the lost steps sent that asker something else, it is not returned.
-3. No seeded day retires an asker amid a restore or an abandonment.
+Only a retired asker's return named its step, and that asker dropped a possible repeat. [Another file](a-late-reply-returned-falsely.md) has the fix for both, which also replaced the guess for a reply that waited in the inbox.

@@ -2725,10 +2725,8 @@ type OutboxItem struct {
 	WrittenUnixMs int64 `protobuf:"varint,432,opt,name=written_unix_ms,json=writtenUnixMs,proto3" json:"written_unix_ms,omitempty"`
 	// Only in a cut: no stale step from here settles what the lost steps may have carried out.
 	SettlesSoundly bool `protobuf:"varint,433,opt,name=settles_soundly,json=settlesSoundly,proto3" json:"settles_soundly,omitempty"`
-	// Only in a reply that a retired subject turns back: the position, era and leaps that it came with.
-	Reply         *OutboxItem `protobuf:"bytes,434,opt,name=reply,proto3" json:"reply,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OutboxItem) Reset() {
@@ -2870,13 +2868,6 @@ func (x *OutboxItem) GetSettlesSoundly() bool {
 		return x.SettlesSoundly
 	}
 	return false
-}
-
-func (x *OutboxItem) GetReply() *OutboxItem {
-	if x != nil {
-		return x.Reply
-	}
-	return nil
 }
 
 type isOutboxItem_Content interface {
@@ -3965,7 +3956,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x12#\n" +
 	"\rafter_upgrade\x18\x04 \x01(\bR\fafterUpgrade\x12\x17\n" +
-	"\x06single\x18\xae\x03 \x01(\bR\x06single\"\xa3\x04\n" +
+	"\x06single\x18\xae\x03 \x01(\bR\x06single\"\xf2\x03\n" +
 	"\n" +
 	"OutboxItem\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
@@ -3981,9 +3972,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x12lost_since_unix_ms\x18\xae\x03 \x01(\x03R\x0flostSinceUnixMs\x12\x19\n" +
 	"\aresumed\x18\xaf\x03 \x01(\bR\aresumed\x12-\n" +
 	"\x0fwritten_unix_ms\x18\xb0\x03 \x01(\x03B\x04\xf8\xf3(\x05R\rwrittenUnixMs\x12.\n" +
-	"\x0fsettles_soundly\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0esettlesSoundly\x127\n" +
-	"\x05reply\x18\xb2\x03 \x01(\v2\x1a.tessel.cluster.OutboxItemB\x04\xf8\xf3(\aR\x05replyB\t\n" +
-	"\acontent\"\xc4\x02\n" +
+	"\x0fsettles_soundly\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0esettlesSoundlyB\t\n" +
+	"\acontentJ\x06\b\xb2\x03\x10\xb3\x03\"\xc4\x02\n" +
 	"\tDelivered\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
@@ -4211,30 +4201,29 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	21, // 55: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
 	25, // 56: tessel.cluster.Marks.last:type_name -> tessel.cluster.OutboxItem
 	56, // 57: tessel.cluster.OutboxItem.message:type_name -> tessel.v1.Message
-	25, // 58: tessel.cluster.OutboxItem.reply:type_name -> tessel.cluster.OutboxItem
-	57, // 59: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	55, // 60: tessel.cluster.Delivered.to_moment:type_name -> tessel.cluster.Moment
-	0,  // 61: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	47, // 62: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	58, // 63: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	26, // 64: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	21, // 65: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	59, // 66: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	35, // 67: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	24, // 68: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	60, // 69: tessel.cluster.Result.unrecorded_rulings:type_name -> tessel.v1.OvertakenRuling
-	61, // 70: tessel.cluster.Result.discarded:type_name -> tessel.v1.DiscardMessagesResponse
-	29, // 71: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	30, // 72: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	31, // 73: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	25, // 74: tessel.cluster.Unkept.last:type_name -> tessel.cluster.OutboxItem
-	62, // 75: tessel.cluster.DiscardMessages.request:type_name -> tessel.v1.DiscardMessagesRequest
-	14, // 76: tessel.cluster.DiscardMessages.validity:type_name -> tessel.cluster.Validity
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	57, // 58: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	55, // 59: tessel.cluster.Delivered.to_moment:type_name -> tessel.cluster.Moment
+	0,  // 60: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	47, // 61: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	58, // 62: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	26, // 63: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	21, // 64: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	59, // 65: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	35, // 66: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	24, // 67: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	60, // 68: tessel.cluster.Result.unrecorded_rulings:type_name -> tessel.v1.OvertakenRuling
+	61, // 69: tessel.cluster.Result.discarded:type_name -> tessel.v1.DiscardMessagesResponse
+	29, // 70: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	30, // 71: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	31, // 72: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	25, // 73: tessel.cluster.Unkept.last:type_name -> tessel.cluster.OutboxItem
+	62, // 74: tessel.cluster.DiscardMessages.request:type_name -> tessel.v1.DiscardMessagesRequest
+	14, // 75: tessel.cluster.DiscardMessages.validity:type_name -> tessel.cluster.Validity
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }

@@ -1044,7 +1044,6 @@ func (m *OutboxItem) CloneVT() *OutboxItem {
 	r.Resumed = m.Resumed
 	r.WrittenUnixMs = m.WrittenUnixMs
 	r.SettlesSoundly = m.SettlesSoundly
-	r.Reply = m.Reply.CloneVT()
 	if m.Content != nil {
 		r.Content = m.Content.(interface{ CloneVT() isOutboxItem_Content }).CloneVT()
 	}
@@ -4231,18 +4230,6 @@ func (m *OutboxItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.Reply != nil {
-		size, err := m.Reply.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1b
-		i--
-		dAtA[i] = 0x92
-	}
 	if m.SettlesSoundly {
 		i--
 		if m.SettlesSoundly {
@@ -6616,10 +6603,6 @@ func (m *OutboxItem) SizeVT() (n int) {
 	}
 	if m.SettlesSoundly {
 		n += 3
-	}
-	if m.Reply != nil {
-		l = m.Reply.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13439,42 +13422,6 @@ func (m *OutboxItem) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SettlesSoundly = bool(v != 0)
-		case 434:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reply", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Reply == nil {
-				m.Reply = &OutboxItem{}
-			}
-			if err := m.Reply.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22293,42 +22240,6 @@ func (m *OutboxItem) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SettlesSoundly = bool(v != 0)
-		case 434:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reply", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Reply == nil {
-				m.Reply = &OutboxItem{}
-			}
-			if err := m.Reply.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
