@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"bytes"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,12 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
-	"github.com/tessel-freight/tessel/internal/storage/backup"
 )
 
 // restoreWithWorker replaces a site with a backup, and leaves the loss open.
@@ -227,21 +225,41 @@ func TestARestoredHomeWaitsAsItDidAfterAnAbandonment(t *testing.T) {
 	}
 }
 
-func TestABackupHasKeyUsesOnlyOnceTheUpgradeIsFinished(t *testing.T) {
+func TestAHomeRestoredFromBeforeTheFinishWaitsForTheKeysOfOneThatIsGone(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		sites := newBilling().twoSites(t, map[string]string{"north": "north", "south": "north"})
-		south := sites["south"].UnfinishedAt(version.Previous)
-		south.Found().Start("south-worker")
+		b, homes := newBilling(), map[string]string{"north": "north", "south": "north"}
+		sites := b.twoSites(t, homes)
+		sites["south"].UnfinishedAt(version.Previous).Found().Start("south-worker")
+		sites["north"].Found().Start("north-worker")
 		time.Sleep(3 * time.Second)
-		uses := func() []*pb.KeyUse {
-			from, err := backup.Open(t.Context(), bytes.NewReader(south.Backup()))
-			require.NoError(t, err)
-			require.NoError(t, from.Skim())
-			return from.KeyUses
-		}
-		require.Empty(t, uses())
+		south := b.loseNorth(t, sites, homes)
+		restoreWithWorker(south, south.Backup())
 		south.Finish()
-		require.NotEmpty(t, uses())
+		b.requireWaitForNorth(t, south)
+	})
+}
+
+func TestAHomeWhoseBackupCannotTellOfTheOldOneRepeatsNoKeyThatIsImported(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, homes := newBilling(), map[string]string{"north": "north", "south": "north"}
+		sites := b.twoSites(t, homes)
+		beforeNorth := sites["south"].Found().Backup()
+		sites["south"].Start("south-worker")
+		sites["north"].Found().Start("north-worker")
+		time.Sleep(3 * time.Second)
+		south := b.loseNorth(t, sites, homes)
+		restoreWithWorker(south, beforeNorth)
+		b.billIn(t, south, invoice)
+		b.billIn(t, south, "second")
+		require.EqualValues(t, 1, b.charges.Load(), "a key ran while the loss was open")
+
+		require.ErrorContains(t, completeImport(t, south, "north"), "waits for no keys of north")
+		_, err := south.Client().Admin().ImportKeys(t.Context(), &tesselv1.ImportKeysRequest{FromSite: "north", Keys: []string{"north/k/" + invoice}})
+		require.NoError(t, err)
+		south.CloseLoss()
+		time.Sleep(10 * time.Second)
+		require.EqualValues(t, 2, b.charges.Load(), "only the second key is new")
 	})
 }

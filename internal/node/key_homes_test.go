@@ -460,6 +460,11 @@ func withClocksOff(adjust func(*node.Config), by time.Duration) func(*node.Confi
 func (b *billing) afterNorthIsGone(t *testing.T, changes ...func(*node.Config)) *nodetest.Site {
 	homes := map[string]string{"north": "north", "south": "north"}
 	sites, _ := b.inTwoSites(t, homes)
+	return b.loseNorth(t, sites, homes, changes...)
+}
+
+// loseNorth is afterNorthIsGone for sites that run.
+func (b *billing) loseNorth(t *testing.T, sites map[string]*nodetest.Site, homes map[string]string, changes ...func(*node.Config)) *nodetest.Site {
 	north, south := sites["north"], sites["south"]
 	b.billIn(t, north, invoice)
 	north.Kill(north.Servers()...)

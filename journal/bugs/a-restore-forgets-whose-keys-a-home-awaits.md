@@ -30,7 +30,9 @@ The cost is about 40 bytes in each cut for each site and action, and nothing on 
 **An abandonment had the same fault.** "Imported" travels by presence and the keys by the log, so a survivor may have only the first. `node.TestAHomeWaitsAgainForAnImportThatAnAbandonmentMayHaveLost` makes that state by copying the file, and the key ran twice.
 Each abandonment now ends all imports, and one `--complete` ends the wait. The notes do not say when an import was made, so it asks for old ones too. At first that went [by the clock](clocks-decided-whether-an-import-counted.md).
 
-**What is left.**
+**So did a backup from before `upgrade finish`.** The cut had the notes only from format 7 on, by the rule that a site writes no new field until then. `node.TestAHomeRestoredFromBeforeTheFinishWaitsForTheKeysOfOneThatIsGone` charged the invoice twice.
+The rule is there so that version 6 can take over, and version 6 skips this field, as it does the manifest's addresses. So the gate went.
+`release.TestTheLastReleaseRestoresBackupsThatSayWhoHasUsedKeys` has the real version 6 restore and run such a file, a single backup in an archive, and a continuous one.
 
-- A backup from before the old home last began cannot know of it. Nor can one from before `upgrade finish`, since a site writes no new field until then. The failure model has the row, and the manual the step.
-  Version 6 should skip the field, as it does the manifest's addresses, so writing it before the finish would close the second case. That was not tried.
+**What is left.** A backup from before the old home last began cannot know of it. Nor can one that version 6 took or restored, since that knows no homes. The failure model has the row, and the manual the step
+(`node.TestAHomeWhoseBackupCannotTellOfTheOldOneRepeatsNoKeyThatIsImported`).

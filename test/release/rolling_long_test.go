@@ -81,11 +81,16 @@ func startTwoSites(t *testing.T, old release) *twoSites {
 
 func (s *twoSites) archive() string { return filepath.Join(s.Dir, "archive") }
 
-// requireSoundBackup has a release's program replay the yard's continuous backup, which both releases have written to.
-func (s *twoSites) requireSoundBackup(program string) {
+func (s *twoSites) awaitBackup() {
 	s.t.Helper()
 	asked := time.Now()
 	s.await("the backup has caught up", func() bool { return s.status().GetArchive().GetBackedUp().AsTime().After(asked) })
+}
+
+// requireSoundBackup has a release's program replay the yard's continuous backup, which both releases have written to.
+func (s *twoSites) requireSoundBackup(program string) {
+	s.t.Helper()
+	s.awaitBackup()
 	require.Positive(s.t, s.status().Archive.ArchivedSegments)
 	args := []string{"backup", "verify", "file://" + s.archive(), "--cluster", "local", "--site", "yard"}
 	var out strings.Builder

@@ -1535,11 +1535,11 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"&\n" +
 	"\n" +
 	"LogEntries\x12\x18\n" +
-	"\abatches\x18\x01 \x03(\fR\abatches\"\xa5\x01\n" +
+	"\abatches\x18\x01 \x03(\fR\abatches\"\xa9\x01\n" +
 	"\x03Cut\x120\n" +
 	"\x05taken\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x123\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\x127\n" +
-	"\bkey_uses\x18\x03 \x03(\v2\x16.tessel.cluster.KeyUseB\x04\xf8\xf3(\aR\akeyUses\"\x8f\x02\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\x12;\n" +
+	"\bkey_uses\x18\x03 \x03(\v2\x16.tessel.cluster.KeyUseB\b\xf8\xf3(\a\x80\xf4(\x01R\akeyUses\"\x8f\x02\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x1a\n" +

@@ -79,6 +79,4 @@ const (
 	CarriesTraces = 7
 	// Expires is that a segment has the time of its seal, and old history can give way to beginnings.
 	Expires = 7
-	// BacksUpKeyUses is that a backup's cut says whose keys its site has yet to import.
-	BacksUpKeyUses = 7
 )

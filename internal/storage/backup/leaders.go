@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -188,19 +187,12 @@ func (ls *leaders) askAll(ctx context.Context, stages ...pb.BackupOrder_Stage) (
 
 // cut finds a place in each shard's log such that all agree on every outbox item. It is spoilt if a leader changes meanwhile.
 func (ls *leaders) cut(ctx context.Context) (*pb.Cut, error) {
-	taken, uses := timestamppb.New(ls.Clock.Now()), ls.keyUses()
+	// The uses come first, or the cut could lack keys which they call imported.
+	taken, uses := timestamppb.New(ls.Clock.Now()), ls.KeyUses()
 	shards, err := ls.askAll(ctx, pb.BackupOrder_HOLD, pb.BackupOrder_PIN, pb.BackupOrder_RESUME)
 	if err != nil {
 		return nil, err
 	}
 	ls.failedCuts = max(ls.failedCuts-1, 0)
 	return &pb.Cut{Taken: taken, Shards: shards, KeyUses: uses}, nil
-}
-
-// keyUses must be read before a cut, or that could lack keys which they call imported.
-func (s *Service) keyUses() []*pb.KeyUse {
-	if s.Map().Active() < version.BacksUpKeyUses {
-		return nil
-	}
-	return s.KeyUses()
 }
