@@ -87,7 +87,9 @@ func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, op
 		}
 		return err
 	})
-	if err != nil && decides && t.mayHaveRun && !a.client.rulesOutAll(ctx, req, refusal.From(err)) {
+	// These may take as long as a decision, since they ask every shard, but they change nothing.
+	surveys := method == tesselv1.Admin_GetLoss_FullMethodName || method == tesselv1.Admin_GetExpiry_FullMethodName
+	if err != nil && decides && !surveys && t.mayHaveRun && !a.client.rulesOutAll(ctx, req, refusal.From(err)) {
 		return refusal.New(refusal.Unknown, "the decision may have been saved, and is safe to repeat: %s", refusal.From(err).Reason)
 	}
 	return err

@@ -1,8 +1,12 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -57,4 +61,28 @@ func TestAListingOfEchoesThatGetsNoAnswerLeavesNoDoubt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnOperatorsReadThatGetsNoAnswerIsNoDecision(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		listener, err := c.net.Boot("mute").Listen("mute:1")
+		require.NoError(c, err)
+		server := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, _ any, _ *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}))
+		tesselv1.RegisterSubjectsServer(server, new(previousServer))
+		tesselv1.RegisterAdminServer(server, tesselv1.UnimplementedAdminServer{})
+		go func() { _ = server.Serve(listener) }()
+		defer time.Sleep(time.Second)
+		defer server.Stop()
+
+		admin := c.connect([]string{"mute:1"}).Admin()
+		_, err = admin.GetLoss(c.within(5*time.Second), new(tesselv1.GetLossRequest))
+		requireCode(c, refusal.Unavailable, err)
+		_, err = admin.GetExpiry(c.within(5*time.Second), new(tesselv1.GetExpiryRequest))
+		requireCode(c, refusal.Unavailable, err)
+		_, err = admin.CloseLoss(c.within(5*time.Second), new(tesselv1.CloseLossRequest))
+		requireCode(c, refusal.Unknown, err)
+	})
 }
