@@ -753,3 +753,22 @@ The servers share the cores. A cycle is that, and then a rest until as many step
 
 `go test -tags long ./test -run HistoryExpires -v -timeout 2h -expiry-run 1h -expiry-period 4m` saves 100 steps a second for an hour, with SeaweedFS for an archive and a fault each minute.
 In the thirds of that hour the three disks took at most 111, 115 and 109 MiB together, and the archive's objects 106, 116 and 108.
+
+### The console
+
+By `go test -tags long ./test -run Console -v`, on an earlier version.
+
+A site of three servers held 203,000 subjects, and 100 commitments in doubt and overdue. Each page was loaded afresh nine times, and
+timed until all of its cards were filled. The servers and Chromium shared a 32-core AMD EPYC with other work, at a load average of 77 to 100.
+
+| Page | Median | Slowest |
+| --- | --- | --- |
+| Attention | 182 ms | 309 ms |
+| Subjects, unfiltered | 159 ms | 179 ms |
+| Subjects by the start of a name, found or not | 131 ms, 121 ms | 162 ms, 136 ms |
+| Subjects by host | 141 ms | 164 ms |
+| Commitments by key | 129 ms | 151 ms |
+| A subject | 138 ms | 153 ms |
+| Fleet, with no tractors | 119 ms | 161 ms |
+
+Listing all 203,000 through the API took 2.2 s.
