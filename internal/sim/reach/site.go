@@ -3,10 +3,10 @@
 package reach
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -100,20 +100,19 @@ func (c *Cluster) SleepUntil(ctx context.Context, at record.Time) bool {
 }
 
 // AwaitSettled waits until every shard answers, and holds no commitment that is open or in doubt.
-// If the outside system cannot be asked, it lets those in doubt be, once their number has stopped changing.
+// It lets a doubt be if nobody can be asked about it, once the number of those has stopped changing.
 func (c *Cluster) AwaitSettled(ctx context.Context) error {
-	if c.Plan.CanAsk {
-		return c.awaitNone(ctx, tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT)
-	}
 	for before := 0; ; {
 		var doubts int
-		err := c.awaitNone(ctx, tesselv1.CommitmentState_OPEN)
 		for _, site := range c.Sites {
-			listing := &tesselv1.ListCommitmentsRequest{States: []tesselv1.CommitmentState{tesselv1.CommitmentState_IN_DOUBT}}
-			err = cmp.Or(err, site.Commitments(ctx, listing, func(*tesselv1.Commitment) error { doubts++; return nil }))
+			left, err := c.awaitSite(ctx, site)
+			if err != nil {
+				return fmt.Errorf("%s: %w", site.Name, err)
+			}
+			doubts += left
 		}
-		if err != nil || doubts == before {
-			return err
+		if doubts == before {
+			return nil
 		}
 		before = doubts
 		syncx.Sleep(ctx, lateReports)
@@ -123,22 +122,25 @@ func (c *Cluster) AwaitSettled(ctx context.Context) error {
 // lateReports is how long a host that is back gets to say what became of its actions.
 const lateReports = 3 * time.Second
 
-func (c *Cluster) awaitNone(ctx context.Context, unsettled ...tesselv1.CommitmentState) error {
+// awaitSite waits until all that a site has unsettled are doubts that nobody can be asked about, and counts those.
+func (c *Cluster) awaitSite(ctx context.Context, site *Site) (doubts int, err error) {
 	const pause = 100 * time.Millisecond
-	for _, site := range c.Sites {
-		for {
-			err := site.Commitments(ctx, &tesselv1.ListCommitmentsRequest{States: unsettled, Limit: 1}, func(owed *tesselv1.Commitment) error {
+	unsettled := []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT}
+	for {
+		doubts = 0
+		err = site.Commitments(ctx, &tesselv1.ListCommitmentsRequest{States: unsettled}, func(owed *tesselv1.Commitment) error {
+			// The kinds that seeded days add have no lookups.
+			canAsk := c.Plan.CanAsk && strings.HasPrefix(owed.Subject, site.Name+"/"+scenario.Kind+"/")
+			if owed.State == tesselv1.CommitmentState_OPEN || canAsk {
 				return fmt.Errorf("the commitment %s of %s is still %v", owed.Id, owed.Subject, owed.State)
-			})
-			if err == nil {
-				break
 			}
-			if !syncx.Sleep(ctx, pause) {
-				return fmt.Errorf("%s: %w", site.Name, err)
-			}
+			doubts++
+			return nil
+		})
+		if err == nil || !syncx.Sleep(ctx, pause) {
+			return doubts, err
 		}
 	}
-	return nil
 }
 
 // Commitments visits every page of a listing of the site's commitments, until visit fails.
