@@ -96,20 +96,22 @@ func (r run) job(part string, b *builder) *job {
 	// It finds races by the order of events, so one thread is enough.
 	if r.race {
 		j.argv = append(j.argv, "-test.cpu=1")
-
 	}
 	j.argv = append(j.argv, r.flags...)
+	// The detector would wait a second for other threads, of which there are none.
+	detector := "GORACE=atexit_sleep_ms=0"
 	switch {
 	case !r.replayed:
 		j.cores = coresOf(r)
 	case r.test == "TestOneSeed":
 		j.cpuLimit = dayCPULimit
+		// Huge pages that are cleared in place save an eighth of the CPU. They take a quarter more memory, which the largest tests cannot spare.
+		detector += " no_huge_pages_for_shadow=0 clear_shadow_mmap_threshold=1073741824"
 	default:
 		j.cpuLimit = testCPULimit
 	}
 	if r.replayed {
-		// The detector would wait a second for other threads, of which there are none.
-		j.env = []string{fmt.Sprint(replay.Variable, "=", r.schedule), "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0"}
+		j.env = []string{fmt.Sprint(replay.Variable, "=", r.schedule), "GOMAXPROCS=1", detector}
 	}
 	return j
 }

@@ -62,4 +62,9 @@ var edits = []edit{
 	{"runtime/mheap.go", 1, "case _KindSpecialBubble:", "case _KindSpecialBubble, _KindSpecialSerial:"},
 	hashes("map.go", 5), hashes("runtime.go", 3), hashes("runtime_fast32.go", 4), hashes("runtime_fast64.go", 4),
 	hashes("table.go", 4), hashes("table_debug.go", 1),
+
+	// Under the race detector Pebble formats a stack for each iterator, which takes a tenth of a day's CPU. It still reports one that leaks, and `go test -race` says where.
+	after("runtime/debug/stack.go", "func Stack() []byte {", `var caller [1]uintptr
+	runtime.Callers(2, caller[:])
+	if runtime.FuncForPC(caller[0]-1).Name() == "github.com/cockroachdb/pebble/v2.(*fileCacheHandle).addReference" { return nil }`),
 }
