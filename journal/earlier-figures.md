@@ -772,3 +772,14 @@ timed until all of its cards were filled. The servers and Chromium shared a 32-c
 | Fleet, with no tractors | 119 ms | 161 ms |
 
 Listing all 203,000 through the API took 2.2 s.
+
+### A tractor's memory
+
+One run each of an earlier version, on 16 shared cores. [Version 7](../docs/reference/tractors.md#memory) takes more, mostly for its executable.
+
+| Peak resident memory, in MiB | Ten minutes offline at 10 steps a second, and a sync | 40,000 steps in 20 s, which fills the memory of ids | The executable's part of either |
+| --- | --- | --- | --- |
+| `tessel-edge`, as released | 27 | 31 | 17 |
+| `tessel-edge`, from a plain `go build` | 32 | 36 | 21 |
+| `tessel edge`, as released | 36 | 40 | 26 |
+| `tessel edge`, from a plain `go build` | 42 | 47 | 32 |

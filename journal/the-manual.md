@@ -31,3 +31,23 @@ CI follows the tutorial. The steps for a forced recovery, a restore, rulings fro
 - `commitment resolve … cancelled` is refused after a restore until it names an `echo_ms`. `resolve-many --save` writes all such values, so the runbook uses the file.
 
 The first draft of the restore waited for a clean status before it changed the tractors' `uplinks`. The status fails while the fleet is silent, so that wait would not have ended.
+
+## For someone who is choosing
+
+The README had no code, never said when to choose Tessel, and used the operators' words unexplained. It now has an example, which `test/manual` runs through a crash and compares with the page.
+Version 7's changelog lost its internal changes, and each change that needs an action became a step. The page on performance went from 5,900 words to 2,500: its tables of versions 3 to 5 are in [earlier figures](earlier-figures.md#the-latest-full-runs-of-each-kind).
+
+`go doc` showed the public settings only as aliases of internal types.
+
+| Option | Why, or why not |
+| --- | --- |
+| Define the types in `server`, `worker` and `edge` | Internal packages need them, and may not import those. Copies with conversions would state each field twice. |
+| Move them to a public package | `go doc server.Config` would still show an alias, and the parser would become public. |
+| Name the internal type in the comment | It shows no field. |
+| **Generate each type into its alias's comment** | Chosen. No code changes, and a test keeps it current. `go doc server.Config.DataDir` still finds nothing. |
+
+The installation, a rolling restart, adding and removing a server, and the command `backup restore` were run again on processes with TLS.
+
+- `tessel loss show` [called its read a decision](bugs/a-read-was-called-a-decision.md).
+- `restore` did not refuse a founder that had been removed seconds before. A backup lists the removed servers in its manifest, and a continuous one writes that only when it copies the live state, which is about hourly.
+  The command still names the founders that the site will wait for. The manual now states that limit. Putting the list in each cut would lift it, but changes the format.
