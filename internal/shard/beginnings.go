@@ -216,6 +216,8 @@ func ExpiryHold(tables Reader) (why string, err error) {
 			why = "its commitments have yet to claim the keys of version 5 again"
 		} else if v.loss().GetOpen() {
 			why = "the record of a loss is open; see tessel loss show"
+		} else if changed := v.changedSince(v.expiryRow().GetKeep().GetGivenUnixMs()); changed != "" {
+			why = fmt.Sprintf("the apply of %q has changed; once the right build runs, confirm the period again", changed)
 		}
 	})
 	for after := (Queue{}); why == "" && err == nil; {

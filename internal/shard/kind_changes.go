@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -28,6 +30,17 @@ func (m *Machine) noteKindChanges(news *pb.KindChanges) *tesselv1.Refusal {
 func (v *view) kindChanges(h *head) *pb.KindChanges {
 	id, _ := subject.Parse(h.subject)
 	return read[pb.KindChanges](v, kindChangesTable.key().last(id.Kind))
+}
+
+// changedSince names a kind whose builds were found to differ after a time, or returns "".
+func (v *view) changedSince(unixMS int64) (name string) {
+	v.scanUnder(kindChangesTable.key(), func(key, value []byte) bool {
+		if slices.ContainsFunc(decode[pb.KindChanges](value).Changes, func(c *pb.KindChange) bool { return c.UnixMs > unixMS }) {
+			name = string(key)
+		}
+		return name == ""
+	})
+	return name
 }
 
 // forAnyBuild returns nil for a snapshot that a reader must not go on from, since that cannot tell.

@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/schema"
+	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // An older tractor may go on after its site's upgrade is finished. It would
@@ -24,9 +25,14 @@ var (
 // provesUnstarted stands for an early release. That has no new field of its own, but an older tractor's rules could not record its denial.
 var provesUnstarted = new(tesselv1.KeyVerdict).ProtoReflect().Descriptor().Fields().ByName("unstarted").FullName()
 
+var isBeginning = new(tesselv1.Snapshot).ProtoReflect().Descriptor().Fields().ByName("beginning").FullName()
+
 var newerEntry = schema.Each(schema.ForLog, new(tesselv1.Entry))
 
 func (v *view) newerThan(h *head, tractor uint32) (newer protoreflect.FullName) {
+	if tractor < version.Expires && h.ExpiredThrough > 0 {
+		return isBeginning
+	}
 	none := func(found protoreflect.FullName) bool {
 		newer = cmp.Or(newer, found)
 		return newer == ""

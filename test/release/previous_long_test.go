@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/test/release/depot"
@@ -24,6 +25,7 @@ func TestTheLastReleaseOnAFinishedSite(t *testing.T) {
 	old := lastRelease(t)
 	t.Run("it refuses folders and backups, and changes nothing", func(t *testing.T) { refuseFinishedData(t, old) })
 	t.Run("its tractor meets parked work, rulings and a takeover", func(t *testing.T) { workOldTractor(t, old) })
+	t.Run("its tractor holds expiry back", func(t *testing.T) { expireBesideOldTractor(t, old) })
 }
 
 func refuseFinishedData(t *testing.T, old release) {
@@ -181,4 +183,41 @@ func workOldTractor(t *testing.T, old release) {
 	undock()
 	requireWorking()
 	require.NotContains(t, s.log("t1"), "a subject stopped")
+}
+
+// Such a tractor cannot go on from a beginning, so it would never get its subject back.
+func expireBesideOldTractor(t *testing.T, old release) {
+	s := startSiteWith(t, current, devcluster.Options{Adjust: func(s *config.Server) { s.KeepHistory = "2s" }})
+	s.addTractor("t1", old.depot)
+	s.awaitOnBoard("t1")
+	s.order("t1", depot.Order{Note: "on board"})
+	s.tessel("", "history", "expire", "--yes")
+	expired := func() bool { return s.describe("t1").GetHistoryBegins() != nil }
+	dock := func() {
+		require.NoError(t, s.move("t1", ""))
+		s.awaitAshore("t1")
+	}
+	s.await("expiry is held or goes on", func() bool {
+		return expired() || strings.Contains(s.problems(), old.says("the tractor t1 runs version %d"))
+	})
+	dock()
+	time.Sleep(time.Second)
+	require.NoError(t, s.move("t1", "t1"))
+	s.awaitOnBoard("t1")
+	require.False(t, expired())
+
+	t.Log("One that is docked and off holds nothing back. It is told why it gets no subject.")
+	dock()
+	s.hosts["t1"].Stop()
+	s.await("its entries expire", expired)
+	s.start(old.depot, "t1")
+	s.await("it is linked", func() bool { return s.describe("t1").GetTractor().GetServer() != "" })
+	s.await("the reason shows", func() bool { return strings.Contains(s.describe("t1").GetTractor().GetCannotRead(), "needs version 7") })
+	s.order("t1", depot.Order{Note: "ashore"})
+	s.deploy(current, "t1")
+	require.NoError(t, s.move("t1", "t1"))
+	s.awaitOnBoard("t1")
+	state, err := s.dialOnBoard(s.tractors["t1"]).API().GetState(t.Context(), &tesselv1.GetStateRequest{Subject: id("t1"), Provisional: true})
+	require.NoError(t, err)
+	require.JSONEq(t, `{"Notes": 2}`, string(state.Data))
 }

@@ -24,8 +24,8 @@ import (
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/cli"
 	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/version"
-	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
 
@@ -41,6 +41,7 @@ func TestMain(m *testing.M) {
 		m.Run()
 		return
 	}
+	limits.LeastHistory = time.Second
 	runs, err := os.ReadFile(strings.TrimSuffix(os.Args[3], ".generated.yaml") + ".runs")
 	if err != nil {
 		log.Fatal(err)
@@ -111,15 +112,16 @@ func newSite(t *testing.T) *realSite {
 	return s
 }
 
-func startSite(t *testing.T, build string) *realSite { return startSiteWith(t, build, nil) }
+func startSite(t *testing.T, build string) *realSite { return startSiteWith(t, build, devcluster.Options{}) }
 
-func startSiteWith(t *testing.T, build string, targets map[string]config.Target) *realSite {
-	s, dir := newSite(t), t.TempDir()
+func startSiteWith(t *testing.T, build string, options devcluster.Options) *realSite {
+	s := newSite(t)
+	options.Dir = t.TempDir()
 	for _, name := range servers {
-		install(t, dir, name, build)
+		install(t, options.Dir, name, build)
 	}
 	var err error
-	s.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{Dir: dir, Targets: targets})
+	s.Cluster, err = devcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	s.adoptServers()
 	return s

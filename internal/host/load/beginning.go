@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
@@ -24,6 +25,9 @@ func (h *Loader) SaveBeginning(ctx context.Context, expire *pb.Expire) error {
 func (r *stateRead) saveBeginning(ctx context.Context) error {
 	defer func() { r.built = built{} }()
 	b := r.expire.Beginnings[0]
+	if err := r.auditDoomed(ctx, b); err != nil {
+		return err
+	}
 	if change := r.kind.Lineage.RecentChange(r.shard.Clock.Now()); change != "" {
 		return refusal.New(refusal.WrongState, "the kind's builds have just been found to differ, so neither may have the last word; %s", change)
 	}
@@ -43,6 +47,22 @@ func (r *stateRead) saveBeginning(ctx context.Context) error {
 		return result.Refusal
 	}
 	return nil
+}
+
+// auditDoomed compares another build's snapshot that the beginning would replace. A sleeping subject has no other check.
+func (r *stateRead) auditDoomed(ctx context.Context, b *pb.Beginning) error {
+	l, doomed := r.kind.Lineage, r.image.Snapshot
+	if l == nil || kind.IsStart(doomed) || doomed.Position > b.Through || doomed.Provenance.GetBuild() == l.Build || kind.Outdated(l.Known.Load(), doomed.Provenance, l.Build) {
+		return nil
+	}
+	a := r.audit()
+	from := a.newRead()
+	from.asked.beginsAt = doomed.Position
+	if err := a.fetchStart(ctx, from, doomed); err != nil {
+		return err
+	}
+	_, err := a.compare(ctx, from, doomed)
+	return err
 }
 
 // replayTo returns nothing if the subject has this beginning already.

@@ -76,5 +76,5 @@ func (r *Replica) addCannotRead(d *tesselv1.Description) {
 		}
 		tractor.CannotRead = cmp.Or(why, tractor.CannotRead)
 	}
-	tractor.CannotRead = cmp.Or(tractor.CannotRead, r.needsNewer(d.Subject, tractor.Version))
+	tractor.CannotRead = cmp.Or(r.needsNewer(d.Subject, tractor.Version), tractor.CannotRead)
 }

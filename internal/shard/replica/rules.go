@@ -3,11 +3,13 @@ package replica
 import (
 	"context"
 	"fmt"
+	"iter"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/schema"
@@ -72,17 +74,39 @@ func (r *Replica) reportUpgrade(report *pb.ShardUpgrade) {
 
 // oldTractors names the first that hold subjects and are too old to be served.
 func (r *Replica) oldTractors() (names []string, more bool) {
-	for _, run := range r.state.Runs() {
-		if run.Host.IsTractor() && version.TooOld(version.Of(run.Host.Version)) {
-			if held := r.state.Query(&pb.Query{Query: &pb.Query_Held{Held: &pb.ListHeld{Run: run.Id}}}).GetHeld(); held == nil || len(held.Subjects) > 0 {
-				if len(names) == namedOldTractors {
-					return names, true
+	for host := range r.holdingTractorsBefore(version.WithTractors.Oldest) {
+		if len(names) == namedOldTractors {
+			return names, true
+		}
+		names = append(names, host.Name)
+	}
+	return names, false
+}
+
+func (r *Replica) holdingTractorsBefore(least uint32) iter.Seq[*tesselv1.Host] {
+	return func(yield func(*tesselv1.Host) bool) {
+		for _, run := range r.state.Runs() {
+			if run.Host.IsTractor() && version.Of(run.Host.Version) < least {
+				held := r.state.Query(&pb.Query{Query: &pb.Query_Held{Held: &pb.ListHeld{Run: run.Id}}}).GetHeld()
+				if (held == nil || len(held.Subjects) > 0) && !yield(run.Host) {
+					return
 				}
-				names = append(names, run.Host.Name)
 			}
 		}
 	}
-	return names, false
+}
+
+// TractorBefore names one of the shard's that lacks a version, and holds its subject or is linked. It also gives the version that it runs.
+func (r *Replica) TractorBefore(least uint32) (name string, runs uint32) {
+	for host := range r.holdingTractorsBefore(least) {
+		return host.Name, version.Of(host.Version)
+	}
+	for _, link := range r.Fleet.Links(r.owns) {
+		if link.Version != 0 && link.Version < least {
+			return link.Name, link.Version
+		}
+	}
+	return "", 0
 }
 
 // needsNewer says why a tractor of some version would misread a subject's pending work, or returns "".

@@ -19,14 +19,15 @@ import (
 
 const tractorRecheck = 500 * time.Millisecond
 
+func (r *Replica) owns(id string) bool { return subject.Shard(id, r.Roster.View().Shards()) == r.shard }
+
 // watchTractors ends the runs of tractors that have been away for a whole
 // lease, gives subjects back to those that have returned, and fires the timers that wait for either.
 func (r *Replica) watchTractors(ctx context.Context, t *tenure) {
-	ours := func(id string) bool { return subject.Shard(id, r.Roster.View().Shards()) == r.shard }
 	for syncx.Sleep(ctx, tractorRecheck) {
 		now := t.clock(r.Clock.Uptime())
 		awaited, _ := r.state.AwaitedTractors() // A failure of the store is reported by the store.
-		r.Fleet.ReportSilent(withAwaited(r.silentTractors(ours), awaited))
+		r.Fleet.ReportSilent(withAwaited(r.silentTractors(), awaited))
 		r.fireByPresence()
 		for _, run := range slices.AppendSeq(slices.Clone(r.state.Runs()), maps.Values(awaited)) {
 			if run.Host.IsTractor() && r.Fleet.Abandoned(run.Host) && now >= shard.LeaseEnd(run.Host, run.RenewedMs) {
@@ -34,7 +35,7 @@ func (r *Replica) watchTractors(ctx context.Context, t *tenure) {
 				r.propose(&pb.Command{Command: &pb.Command_Fence{Fence: &pb.Fence{Run: run.Id, Reason: "the lease of " + run.Host.Name + " lapsed"}}})
 			}
 		}
-		for _, link := range r.Fleet.Links(ours) {
+		for _, link := range r.Fleet.Links(r.owns) {
 			// The restore has ended that run, so a fence only strikes it from the awaited.
 			if run := awaited[link.Subject]; run != nil && run.Host.Name == link.Name {
 				r.propose(&pb.Command{Command: &pb.Command_Fence{Fence: &pb.Fence{Run: run.Id, Reason: link.Name + " has reached the restored site"}}})
@@ -56,8 +57,8 @@ func (r *Replica) fireByPresence() {
 
 // silentTractors lists the shard's tractors that are not heard, and says which of them hold their subjects.
 // What a tractor last said of that is out of date after a takeover, and is forgotten when the servers restart.
-func (r *Replica) silentTractors(ours func(subject string) bool) (silent []*pb.TractorLink) {
-	for _, last := range r.Fleet.Unheard(ours) {
+func (r *Replica) silentTractors() (silent []*pb.TractorLink) {
+	for _, last := range r.Fleet.Unheard(r.owns) {
 		if now, err := r.state.Authority(last.Subject); err == nil {
 			link := &pb.TractorLink{Name: last.Name, Boot: last.Boot, LeaseMs: last.LeaseMs, Subject: last.Subject}
 			if holder := now.Holder.GetHost(); holder.IsTractor() && holder.Name == last.Name {

@@ -75,6 +75,7 @@ type Keeper struct {
 	holds, archiveHolds map[uint32]string
 	// backupSeen is the uptime at which some server was last taking a backup, or 0.
 	backupSeen time.Duration
+	builds     map[string]heardBuild
 }
 
 // New returns a keeper that does nothing until it is run.
@@ -82,11 +83,13 @@ func New(cfg Config) *Keeper {
 	if cfg.IDMemory == nil {
 		cfg.IDMemory = func() time.Duration { return limits.LeastHistory }
 	}
-	return &Keeper{Config: cfg, holds: map[uint32]string{}, archiveHolds: map[uint32]string{}}
+	return &Keeper{Config: cfg, holds: map[uint32]string{}, archiveHolds: map[uint32]string{}, builds: map[string]heardBuild{}}
 }
 
 // SealWithin is how long entries may stay unsealed under a period, since only segments expire. It is 0 for none.
 func SealWithin(period time.Duration) time.Duration { return period / slackParts }
+
+func (k *Keeper) pause() time.Duration { return min(k.Period/slackParts, mostPause) }
 
 // Run works until the context ends. It takes one shard at a time, which bounds its memory and its load on the hosts.
 func (k *Keeper) Run(ctx context.Context) {
@@ -98,7 +101,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	pause := min(k.Period/slackParts, mostPause)
+	pause := k.pause()
 	tasks.Go(func() {
 		for more := false; more && ctx.Err() == nil || syncx.Sleep(ctx, pause); {
 			more = k.eachLed(ctx, k.holds, k.expireSpan)
@@ -147,7 +150,7 @@ func (k *Keeper) report() {
 			report.Floors[id] = floor
 		}
 	}
-	_ = k.checkNoBackup()
+	_, _ = k.checkNoBackup(), k.checkBuilds()
 	k.mu.Lock()
 	report.Holds, report.ArchiveHolds = maps.Clone(k.holds), maps.Clone(k.archiveHolds)
 	k.mu.Unlock()

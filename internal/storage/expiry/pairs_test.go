@@ -196,3 +196,17 @@ func TestACommitmentWhoseOpeningExpiresDuringItsCallShowsItsSettlement(t *testin
 		require.Equal(t, tesselv1.CommitmentState_FULFILLED, c.State)
 	})
 }
+
+func TestAQuietShardExpiresThoughItsServersRestartOften(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		s.found().confirm(period)
+		s.fill(1)
+		for range 5 {
+			time.Sleep(period / 2)
+			s.restart()
+		}
+		for subject := range s.want {
+			require.NotNil(t, s.begins(subject), subject)
+		}
+	})
+}

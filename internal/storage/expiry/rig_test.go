@@ -90,6 +90,7 @@ type site struct {
 	settings                 map[string]time.Duration
 	clocks                   map[string]*fault.Clock
 	unhosted                 bool
+	build                    uint64
 	ticks                    atomic.Int64
 
 	mu sync.Mutex
@@ -107,14 +108,16 @@ func onSite(t *testing.T, test func(*testing.T, *site)) {
 
 func newSite(t *testing.T, servers int) *site {
 	s := &site{
-		Site: nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", servers), tallies: defineTallies((*tally).add),
+		Site: nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", servers), tallies: defineTallies((*tally).add), build: 1,
 		settings: map[string]time.Duration{}, clocks: map[string]*fault.Clock{}, want: map[string]tally{}, starts: map[string]int{},
 	}
 	s.Adjust = func(cfg *node.Config) {
 		bound, err := s.Bind(s.lift.With(tessel.Performer[order]{System: "crane", KeyHome: tessel.EachSite, Do: s.crane}))
 		require.NoError(t, err)
 		if cfg.Kinds = []kind.Hosted{builtin.Log(nil).Hosted()}; !s.unhosted {
-			cfg.Kinds = append(cfg.Kinds, bound.Hosted())
+			hosted := bound.Hosted()
+			hosted.Maker, hosted.Build = s.build, fmt.Sprint(s.build)
+			cfg.Kinds = append(cfg.Kinds, hosted)
 		}
 		own, differs := s.settings[cfg.Name]
 		if !differs {

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/replica"
@@ -43,7 +44,7 @@ func (k *Keeper) expireSpan(ctx context.Context, r *replica.Replica) (bool, erro
 	}
 	span, err := k.dueSpan(r)
 	if span == nil {
-		return false, cmp.Or(err, k.date(ctx, r))
+		return false, cmp.Or(err, k.date(ctx, r), k.saveClock(ctx, r))
 	}
 	var all beginnings
 	list := r.State().History()
@@ -85,6 +86,15 @@ func (k *Keeper) date(ctx context.Context, r *replica.Replica) error {
 	return apply(ctx, r, &pb.Expire{Span: span, Dates: true})
 }
 
+// saveClock is for a quiet shard, whose next leader would otherwise count from its last step.
+func (k *Keeper) saveClock(ctx context.Context, r *replica.Replica) error {
+	state := r.State()
+	if list := state.History(); state.Expiry() == nil || list.Through(0) == list.Floor() || r.Now().ClockMS < state.Clock()+uint64(k.pause().Milliseconds()) {
+		return nil
+	}
+	return apply(ctx, r, &pb.Expire{Span: new(pb.ExpirySpan)}) // It counts as a repeat.
+}
+
 // dueSpan returns nil if there is none, or something holds it back.
 func (k *Keeper) dueSpan(r *replica.Replica) (*pb.ExpirySpan, error) {
 	period, err := k.period(r)
@@ -104,7 +114,10 @@ func (k *Keeper) dueSpan(r *replica.Replica) (*pb.ExpirySpan, error) {
 	if why != "" {
 		err = errors.New(why)
 	}
-	if err = cmp.Or(err, k.checkNoBackup()); err != nil {
+	if name, runs := r.TractorBefore(version.Expires); name != "" {
+		err = fmt.Errorf("the tractor %s runs version %d, which cannot go on from a beginning", name, runs)
+	}
+	if err = cmp.Or(err, k.checkNoBackup(), k.checkBuilds()); err != nil {
 		return nil, err
 	}
 	return span, nil
@@ -164,6 +177,9 @@ func (k *Keeper) saveState(ctx context.Context, r *replica.Replica, span *pb.Exp
 	}
 	for began := k.Clock.Uptime(); ; {
 		k.giveWay(ctx)
+		if err := k.checkBuilds(); err != nil {
+			return false, err
+		}
 		err := k.SaveBeginning(ctx, &pb.Expire{Span: span, Beginnings: []*pb.Beginning{b}})
 		switch {
 		case err == nil:

@@ -1,0 +1,73 @@
+package expiry_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// deploy restarts every server with another build.
+func (s *site) deploy(build uint64, apply func(*tally, int), options ...tessel.Option) {
+	s.build, s.tallies = build, defineTallies(apply, options...)
+	all := s.Servers()
+	s.Kill(all...)
+	s.Start(all...)
+}
+
+func addTwice(s *tally, n int) { s.add(2 * n) }
+
+func TestAWrongBuildThatIsSoonRolledBackLeavesNoMark(t *testing.T) {
+	onSite(t, func(_ *testing.T, s *site) {
+		const long = 4 * period
+		s.settings = map[string]time.Duration{"yard1": long, "yard2": long, "yard3": long}
+		s.found().fill(2)
+		time.Sleep(long + long/4)
+		s.fill(1) // A shard's clock is saved with its steps.
+		s.deploy(2, addTwice)
+		s.confirm(long)
+		time.Sleep(long / 12)
+		s.deploy(1, (*tally).add)
+		s.await("the first steps expire", func() bool { return s.begins(named(0)) != nil })
+		s.requireStates()
+	})
+}
+
+func TestAChangedApplyMakesNoBeginningUntilAnOperatorAgrees(t *testing.T) {
+	for name, wakes := range map[string]bool{"a load finds it": true, "every subject sleeps": false} {
+		t.Run(name, func(t *testing.T) {
+			onSite(t, func(t *testing.T, s *site) {
+				s.segmentBytes = 1 << 20
+				s.found().confirm(period)
+				for n := range 300 {
+					s.send(named(0), order{Add: n})
+				}
+				time.Sleep(period / 4)
+				s.deploy(2, addTwice)
+				if wakes {
+					_, err := s.client.API().GetState(t.Context(), &tesselv1.GetStateRequest{Subject: named(0)})
+					require.NoError(t, err)
+				}
+				time.Sleep(period + period/4)
+				passAnHour := func() { // Hosts hold back for only ten minutes.
+					for _, clock := range s.clocks {
+						clock.Jump(time.Hour)
+					}
+				}
+				passAnHour()
+				time.Sleep(period / 2)
+				s.requireNoneExpired()
+				require.Contains(t, s.holds(), `the apply of "tally" has changed`)
+
+				s.deploy(1, (*tally).add)
+				passAnHour()
+				s.confirm(period)
+				s.awaitExpiry()
+				s.requireStates()
+			})
+		})
+	}
+}
