@@ -8,11 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
 )
 
-func inExpiringYard(t *testing.T, test func(*testing.T, *yard)) {
+func inExpiringYard(t *testing.T, test func(*testing.T, *yard), kinds ...kind.Hosted) {
 	const period = 16 * time.Second
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		require.NoError(t, y.Running["yard1"].ConfirmPeriod(y.ctx, period))
@@ -21,6 +24,7 @@ func inExpiringYard(t *testing.T, test func(*testing.T, *yard)) {
 		adjust := y.Adjust
 		y.Adjust = func(cfg *node.Config) {
 			adjust(cfg)
+			cfg.Kinds = append(cfg.Kinds, kinds...)
 			cfg.KeepHistory, cfg.IDMemory = period, func() time.Duration { return time.Second }
 		}
 	})
@@ -119,4 +123,44 @@ func TestAReceiptWhoseEntryHasExpiredIsNotCalledUnrun(t *testing.T) {
 		_, err := tr.Await(y.ctx, receipt)
 		require.True(t, refusal.Is(err, refusal.Unknown), "%v", err)
 	})
+}
+
+// A TypeScript app passes over its snapshots after any change to the text of an apply.
+func TestATractorsNewBuildGoesOnFromABeginningThatIsPastItsOwnSnapshot(t *testing.T) {
+	first, next := nodetest.Tariff{Build: 1, Fee: 10}.Hosted("account"), nodetest.Tariff{Build: 2, Fee: 10}.Hosted("account")
+	next.OtherApply = func(*tesselv1.Snapshot) bool { return true }
+	for name, c := range map[string]struct{ saved, offline int }{"idle": {300, 0}, "at its snapshot": {256, 0}, "with a backlog": {300, 20}} {
+		t.Run(name, func(t *testing.T) {
+			inExpiringYard(t, func(t *testing.T, y *yard) {
+				tr := y.park("t1")
+				tr.subject = "yard/account/t1"
+				start := func(code kind.Hosted) {
+					cfg := tr.config()
+					cfg.Kinds = []kind.Hosted{code}
+					var err error
+					tr.Tractor, err = edge.Start(cfg)
+					require.NoError(t, err)
+				}
+				send := func(command string, times int) (reply string) {
+					for range times {
+						receipt, err := tr.Send(y.ctx, &tesselv1.SendRequest{Subject: tr.subject, Command: command})
+						require.NoError(t, err)
+						reply = string(receipt.Data)
+					}
+					return reply
+				}
+				start(first)
+				tr.awaitHolding()
+				send("lift", c.saved)
+				tr.awaitExpiry()
+				tr.goOffline()
+				send("lift", c.offline)
+				tr.kill()
+				tr.heal()
+				start(next)
+				time.Sleep(5 * time.Second)
+				require.Equal(t, fmt.Sprint(10*(c.saved+c.offline)), send("owed", 1))
+			}, first)
+		})
+	}
 }

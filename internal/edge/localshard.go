@@ -144,6 +144,9 @@ func (s localShard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answe
 	if q.GetLoad().GetSnapshotBefore() != 0 {
 		// With no link, the spool may still have the whole journal.
 		answer, err := s.askIfLinked(ctx, q)
+		if refusal.Is(err, refusal.Expired) {
+			answer, err = s.askForBeginning(ctx, q)
+		}
 		if err != nil && !refusal.Is(err, refusal.Offline) {
 			return nil, err
 		}
@@ -171,6 +174,19 @@ func (s localShard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answe
 }
 
 var errJournalAshore = refusal.New(refusal.Offline, "this tractor cannot use its subject's snapshot, and needs a link to fetch the journal")
+
+// askForBeginning is for one that is not before the spool's snapshot. After a takeover it may be of another chain.
+func (s localShard) askForBeginning(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	q = q.CloneVT()
+	q.GetLoad().SnapshotBefore = pb.BeforeAll
+	answer, err := s.askIfLinked(ctx, q)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && !s.inTail(answer.GetImage().GetSnapshot()) {
+		return nil, refusal.New(refusal.Unavailable, "the site's history of %s is not this tractor's", s.Subject)
+	}
+	return answer, err
+}
 
 // askForChanges fails with no link, even on a site whose format records none.
 func (s localShard) askForChanges(ctx context.Context, q *pb.Query) (*pb.Answer, error) {

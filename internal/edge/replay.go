@@ -47,10 +47,15 @@ func (l *ledger) resumeReplay() {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	from, to := l.snapshot.GetPosition(), kept.Snapshot.Position
-	if to >= from && to < from+uint64(len(l.tail)) && bytes.Equal(l.tailHashes()[to-from][:], kept.Snapshot.Hash) {
+	if from, to := l.snapshot.GetPosition(), kept.Snapshot.Position; to < from+uint64(len(l.tail)) && l.inTail(kept.Snapshot) {
 		l.snapshot, l.resumed, l.tail = kept.Snapshot, kept.Snapshot, l.tail[to-from:]
 	}
+}
+
+// inTail reports whether a snapshot is of the spool's snapshot's entry, or of one in the tail.
+func (l *ledger) inTail(snapshot *tesselv1.Snapshot) bool {
+	from, to := l.snapshot.GetPosition(), snapshot.GetPosition()
+	return to >= from && to <= from+uint64(len(l.tail)) && bytes.Equal(l.tailHashes()[to-from][:], snapshot.GetHash())
 }
 
 // ResumesReplay implements host.Provisional.

@@ -93,7 +93,7 @@ func (v *view) firstState(h *head) *tesselv1.Snapshot {
 
 // startOfLoad returns the newest snapshot before a position, or any if that is 0, and otherwise the beginning.
 func (v *view) startOfLoad(h *head, before uint64) *tesselv1.Snapshot {
-	if before > 1 && before <= h.ExpiredThrough { // A tractor of version 6 would ask for ever.
+	if before > pb.BeforeAll && before <= h.ExpiredThrough { // A tractor of version 6 would ask for ever.
 		v.checkKept(h, 0)
 	} else if before == 0 {
 		before = math.MaxUint64

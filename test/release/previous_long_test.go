@@ -215,7 +215,7 @@ func expireBesideOldTractor(t *testing.T, old release) {
 	s.await("the reason shows", func() bool { return strings.Contains(s.describe("t1").GetTractor().GetCannotRead(), "needs version 7") })
 	s.order("t1", depot.Order{Note: "ashore"})
 	s.deploy(current, "t1")
-	require.NoError(t, s.move("t1", "t1"))
+	s.await("it may have its subject", func() bool { return s.move("t1", "t1") == nil })
 	s.awaitOnBoard("t1")
 	state, err := s.dialOnBoard(s.tractors["t1"]).API().GetState(t.Context(), &tesselv1.GetStateRequest{Subject: id("t1"), Provisional: true})
 	require.NoError(t, err)

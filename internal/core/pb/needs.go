@@ -4,3 +4,6 @@ package pb
 func AskNeeds(subject string) *Query {
 	return &Query{Query: &Query_Needs{Needs: &GetNeeds{Subject: subject}}, Relaxed: true}
 }
+
+// BeforeAll is the Load.SnapshotBefore that asks for a journal's beginning.
+const BeforeAll = 1

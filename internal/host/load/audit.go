@@ -12,9 +12,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/kinds"
 )
 
-// beforeAll is the Load.SnapshotBefore that asks for a journal's beginning.
-const beforeAll = 1
-
 // audit compares one of a subject's snapshots with a replay. It builds its states as a reader does, and changes none that a subject runs on.
 type audit struct {
 	shard *Shard
@@ -66,7 +63,7 @@ func (a audit) fetchStart(ctx context.Context, r *stateRead, snapshot *tesselv1.
 			return nil
 		}
 	}
-	return r.fetch(ctx, beforeAll)
+	return r.fetch(ctx, pb.BeforeAll)
 }
 
 // compare replays from the snapshot of a read's image, or from the beginning.
@@ -133,7 +130,7 @@ func (a audit) replayAll(ctx context.Context, r *stateRead) (tesselv1.ReplayFind
 	l, newest := a.kind.Lineage, a.newRead()
 	newest.image = r.image
 	snapshot := newest.image.Snapshot
-	if err := r.fetch(ctx, beforeAll); err != nil {
+	if err := r.fetch(ctx, pb.BeforeAll); err != nil {
 		return 0, err
 	}
 	r.image.Position, r.image.Hash = newest.image.Position, newest.image.Hash

@@ -67,7 +67,7 @@ func (r *stateRead) auditDoomed(ctx context.Context, b *pb.Beginning) error {
 
 // replayTo returns nothing if the subject has this beginning already.
 func (r *stateRead) replayTo(ctx context.Context, b *pb.Beginning) (*tesselv1.Snapshot, error) {
-	if err := r.fetch(ctx, beforeAll); err != nil || r.image.Snapshot.GetPosition() >= b.Through {
+	if err := r.fetch(ctx, pb.BeforeAll); err != nil || r.image.Snapshot.GetPosition() >= b.Through {
 		return nil, err
 	}
 	r.built, r.image.Position, r.image.Hash = built{}, b.Through, b.Hash
