@@ -42,5 +42,5 @@ func replayWords(s *tesselv1.SubjectState) string {
 	if s.Replay == tesselv1.ReplayFinding_SNAPSHOT_OUTDATED {
 		finding = "its snapshot is outdated, and hosts pass it over"
 	}
-	return fmt.Sprintf("%s: replayed %d entries; %s.", render.Text(s.Subject), s.Position, finding)
+	return fmt.Sprintf("%s: replayed to position %d; %s.", render.Text(s.Subject), s.Position, finding)
 }

@@ -112,7 +112,9 @@ func newSite(t *testing.T) *realSite {
 	return s
 }
 
-func startSite(t *testing.T, build string) *realSite { return startSiteWith(t, build, devcluster.Options{}) }
+func startSite(t *testing.T, build string) *realSite {
+	return startSiteWith(t, build, devcluster.Options{})
+}
 
 func startSiteWith(t *testing.T, build string, options devcluster.Options) *realSite {
 	s := newSite(t)

@@ -46,6 +46,9 @@ func (a admin) ConfirmExpiry(ctx context.Context, req *tesselv1.ConfirmExpiryReq
 		}
 	}
 	expiry, _, err = askExpiry(ctx, at)
+	for _, part := range expiry.GetShards() {
+		part.Hold, part.ArchiveHold = "", "" // They are from before this word.
+	}
 	return expiry, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/storage/expiry"
 )
 
 func (s *site) state(subject string) tally {
@@ -172,7 +173,10 @@ func TestAnOperatorSeesWhatWouldGoAndCanStopIt(t *testing.T) {
 		require.ErrorContains(t, confirm(period), "another or none: yard2")
 		clear(s.settings)
 		s.restart()
-		require.NoError(t, confirm(period))
+		time.Sleep(period / 4)
+		confirmed, err := s.client.Admin().ConfirmExpiry(t.Context(), &tesselv1.ConfirmExpiryRequest{PeriodMs: uint64(period.Milliseconds())})
+		require.NoError(t, err)
+		require.NotContains(t, fmt.Sprint(confirmed), "no operator has confirmed")
 		s.awaitExpiry()
 		require.Equal(t, "24 expired, 0 due", sums())
 		require.NotContains(t, fmt.Sprint(s.AwaitHealth().Warnings), "history")
@@ -208,5 +212,16 @@ func TestAQuietShardExpiresThoughItsServersRestartOften(t *testing.T) {
 		for subject := range s.want {
 			require.NotNil(t, s.begins(subject), subject)
 		}
+	})
+}
+
+func TestAQuietShardSealsThoughItsServersRestartOften(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		const long = 32 * period
+		s.settings = map[string]time.Duration{"yard1": long, "yard2": long, "yard3": long}
+		s.found().fill(1)
+		s.restart()
+		time.Sleep(expiry.SealWithin(long) / 4)
+		require.NotEmpty(t, s.files(), "only segments expire")
 	})
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -67,16 +68,23 @@ func (k *Keeper) expired(info segment.Info) bool {
 	return segment.List{}.WithFloor(k.SavedFloor(info.Shard)).Expired(info)
 }
 
+const firstSealParts = 16
+
 // overdue reports whether a shard's entries have waited as long for a seal as they may. Only its leader acts on that.
 func (k *Keeper) overdue(t *entryLog) bool {
 	if k.SealWithin == 0 {
 		return false
 	}
 	state, now := t.State(), k.Clock.Uptime()
+	t.firstSeen = cmp.Or(t.firstSeen, now)
 	if sealed := state.History().Through(0); sealed == state.Count() {
 		t.unsealedSince = 0
 	} else if t.unsealedSince == 0 || sealed != t.sealed {
 		t.unsealedSince, t.sealed = now, sealed
 	}
-	return t.unsealedSince > 0 && now-t.unsealedSince >= k.SealWithin && t.MaySeal()
+	wait := k.SealWithin
+	if soon := wait / firstSealParts; t.unsealedSince-t.firstSeen < soon { // Nothing says how long those waited before this server started.
+		wait = soon
+	}
+	return t.unsealedSince > 0 && now-t.unsealedSince >= wait && t.MaySeal()
 }

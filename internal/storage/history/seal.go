@@ -52,9 +52,9 @@ type entryLog struct {
 	unfinished, waits bool
 	// waitingSince is when it began to need a checkpoint.
 	waitingSince time.Duration
-	// unsealedSince is when it was first seen to have entries past sealed.
-	unsealedSince time.Duration
-	sealed        uint64
+	// unsealedSince is when it was first seen to have entries past sealed, and firstSeen when it was seen at all.
+	unsealedSince, firstSeen time.Duration
+	sealed                   uint64
 	// Neither the shard nor its index is tried again before these.
 	notBefore, indexNotBefore time.Duration
 }
