@@ -191,7 +191,10 @@ func expireBesideOldTractor(t *testing.T, old release) {
 	s.addTractor("t1", old.depot)
 	s.awaitOnBoard("t1")
 	s.order("t1", depot.Order{Note: "on board"})
-	s.tessel("", "history", "expire", "--yes")
+	s.await("the period is confirmed", func() bool {
+		_, err := s.client.Admin().ConfirmExpiry(t.Context(), &tesselv1.ConfirmExpiryRequest{PeriodMs: 2000})
+		return err == nil
+	})
 	expired := func() bool { return s.describe("t1").GetHistoryBegins() != nil }
 	dock := func() {
 		require.NoError(t, s.move("t1", ""))
