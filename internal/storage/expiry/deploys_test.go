@@ -71,3 +71,18 @@ func TestAChangedApplyMakesNoBeginningUntilAnOperatorAgrees(t *testing.T) {
 		})
 	}
 }
+
+func TestAStateThatWasReadAheadCanBeRolledBack(t *testing.T) {
+	onSite(t, func(_ *testing.T, s *site) {
+		same := func(state tally) tally { return state }
+		s.found().confirm(period)
+		s.deploy(2, (*tally).add, tessel.Version(2), tessel.Upgrade(1, same))
+		s.fill(1)
+		s.awaitExpiry()
+		s.deploy(1, (*tally).add, tessel.ReadAhead(2, same))
+		s.fill(1)
+		s.requireStates()
+		s.awaitExpiry()
+		s.requireStates()
+	})
+}
