@@ -775,7 +775,7 @@ Listing all 203,000 through the API took 2.2 s.
 
 ### A tractor's memory
 
-One run each of an earlier version, on 16 shared cores. [Version 7](../docs/reference/tractors.md#memory) takes more, mostly for its executable.
+One run each of an earlier version, on 16 shared cores. [Version 7](../docs/reference/tractors.md#memory) takes [more](tractor-memory.md#version-7-beside-version-6).
 
 | Peak resident memory, in MiB | Ten minutes offline at 10 steps a second, and a sync | 40,000 steps in 20 s, which fills the memory of ids | The executable's part of either |
 | --- | --- | --- | --- |

@@ -28,3 +28,15 @@ A tractor must fit in 40 MiB, and should in 20. `tessel edge` took 42, and a sim
 | A file interface of our own, in place of Pebble's `vfs` | `vfs` brings an error library, a second protobuf runtime and a crash reporter, with about 0.8 MB of machine code. Every user of a disk would change, and 20 MiB would still be out of reach. |
 | Unmap the executable's pages after the start | It would lower the figure and free nothing, since they stay in the page cache. |
 | No on-board gRPC, HTTP or TLS | That is what 20 MiB would probably take. They are the tractor's API. |
+
+## Version 7 beside version 6
+
+`tessel-edge` as released, through 40,000 steps in 20 s and a sync, in three runs each in turn. It shared one core with three servers of version 7. The figures are in MiB.
+
+| | Version 6 | Version 7 |
+| --- | --- | --- |
+| Peak | 32.5, 33.5, 32.0 | 39.8, 38.0, 38.7 |
+| The executable, at the end | 18.4, 18.3, 18.1 | 20.7, 20.4, 20.4 |
+| Its own memory, at the end | 13.4, 13.4, 12.0 | 16.0, 13.7, 15.5 |
+
+**The peak is 6 MiB higher.** The executable's file grew from 33 to 37 MB, which explains 2 of those. The other 4 were not traced.
