@@ -117,7 +117,7 @@ That run had no stale questions. The dispatcher first refused all of those in on
 | An offline tractor, a dock and a takeover | `edge.TestATractorAnswersAnyoneOfflineButAsksOnlyWhereItsCredentialAllows`, `edge.TestAQuestionTimesOutOnBoardAndItsReplyThenReturns`, `edge.TestATakeoverUndoesATimeoutOnBoardAndTheQuestionEndsAshore`, `conformance.TestAKindConforms` on a real one that is killed offline, and the seeded days |
 | A restore | `node.TestARestoredAskerHearsItsAnswerAgainAsAnEcho`, `node.TestARestoredReceiversSecondAnswerEndsNothing`, and the seeded days, whose jobs ask on their way to a lift |
 | An abandonment | `node.TestAnOpenQuestionOutlastsAnAbandonment`, and those days |
-| Retiring | `tesseltest.TestARetiredSubjectRefusesQuestionsAndReturnsRepliesAtOnce`, `tesseltest.TestAnswersWhoseHandlersAllRetireDoNotWaitForEachOther`, `shard.TestARetiredSubjectTurnsEachQuestionBackOnceThoughItIsDeliveredAgain`, and the errands of the seeded days and the black-box check |
+| Retiring | `tesseltest.TestARetiredSubjectRefusesQuestionsAndReturnsRepliesAtOnce`, `tesseltest.TestAnswersWhoseHandlersAllRetireDoNotWaitForEachOther`, `shard.TestARetiredSubjectTurnsEachQuestionBackOnceThoughItIsDeliveredAgain`, and the errands of the seeded days and the black-box check. Amid restores and abandonments, `node.TestEachGrantIsTakenOrReturnedOnceThroughLosses`. |
 | A parked or hung handler | `tesseltest.TestAParkedQuestionIsAnsweredWhenItRunsOrIsDiscarded`, `tesseltest.TestAParkedAnswerLeavesItsQuestionOpen`, `node.TestAnAnswerWhoseHandlerHangsEndsItsQuestionOnceItReturns` |
 | A full inbox | `shard.TestAQuestionWaitsWithItsSenderForAnOlderTractorAndForAFullInbox`, and for the limit on questions `node.TestAReceiverWithNoRoomForAnotherQuestionRefusesItAtOnce` |
 | Another site | `node.TestARetiredSubjectOfAnotherSiteRefusesThoughTheAskersSiteWasDown`, `node.TestADiscardedQuestionIsRefusedAndADiscardedReplyReturns`, and the seeded days |

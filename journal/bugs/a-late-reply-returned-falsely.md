@@ -39,6 +39,20 @@ The shard does not know whether a kind has `OnReturned`. So a return that no han
 | A possible repeat | `node.TestARetiredAskerReturnsAPossibleRepeatForARuling`, `shard.TestAReplyThatMayRepeatIsRuledOnOnce` |
 | A tractor on either side, with no needless ruling | `edge.TestRepliesReturnFromAndToATractorWithNoRulingAfterAnAbandonment` |
 
+## Retiring amid losses
+
+No seeded day retires an asker amid a restore or an abandonment. `node.TestEachGrantIsTakenOrReturnedOnceThroughLosses` does, apart from the days, since a seed of it costs 5 s and one of theirs 20.
+About a hundred borrowers at two sites ask a lender, while either site is restored or loses two servers, two or three times. An operator then rules as the manual says.
+The lender must never free what it has not granted, and each grant must end taken or returned. `-grant-seeds` sets how many seeds it runs.
+
+| Planted bug | Seeds of six that fail |
+| --- | --- |
+| A live asker's return is not checked | 5 |
+| A retired asker drops a possible repeat | 5 |
+| It returns one with no ruling | 0. No two of its grants are alike, so that return is true. The two tests of a possible repeat cover it. |
+
+Its seeds need 6 to 117 rulings for 69 to 177 grants, which counts every message that is parked as `may_repeat`. It has no tractor.
+
 ## What is left
 
 A site that is founded anew under its name has other subjects under the old names. A return that was on its way reaches one of those, as any message would.
