@@ -24,6 +24,9 @@ func (h *Host) Pinned(shard uint32) (ids []string) {
 // Acting reports whether one of a shard's actions is under way, or about to be.
 func (h *Host) Acting(shard uint32) bool { return h.runners[shard].calls.Attempts.Load() > 0 }
 
+// Unreported reports whether a shard lacks the outcome of one of this host's releases, of any run.
+func (h *Host) Unreported(shard uint32) bool { return h.runners[shard].calls.Releases.Load() > 0 }
+
 // OwesOutcomes is Acting, and also true while any action has ended whose outcome only this host knows.
 func (h *Host) OwesOutcomes(shard uint32) bool {
 	return h.Acting(shard) || slices.ContainsFunc(h.runners, func(t *runner) bool { return t.calls.Releases.Load() > 0 })

@@ -142,7 +142,12 @@ func (k *Keeper) leaveShard(ctx context.Context, shard uint32) error {
 	if err := repeatUntil(ctx, func() bool { return !k.Host.Acting(shard) && k.yielded.Load() == 0 }); err != nil {
 		return err
 	}
+	until := k.Clock.Uptime() + reportsWait
 	if err := k.awaitReports(ctx, shard, run); err != nil {
+		return err
+	}
+	// The shard no longer counts the releases of a run that it fenced. Their reports still end their doubts.
+	if err := repeatUntil(ctx, func() bool { return !k.Host.Unreported(shard) || k.Clock.Uptime() > until }); err != nil {
 		return err
 	}
 	return k.Host.Fence(ctx, shard, &pb.Fence{Run: run, Reason: k.Roster.Name() + " stopped", Stopped: true})
