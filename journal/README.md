@@ -43,6 +43,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 - [Snapshots and builds](snapshots-and-builds.md): what a snapshot means once the code has changed.
 - [Exact snapshots](exact-snapshots.md): a state that comes back as it was.
 - [Expiry](expiry.md): how old history gives way to beginnings, where its bytes lingered, and what still holds it back.
+- [The pairs of version 7](pairs-of-version-7.md): the new features beside expiry, deploys and an upgrade, tried by someone who wrote none.
 - [The archive](archive.md): moving history to object storage, and checking it there.
 
 ## Placement and failover

@@ -135,7 +135,7 @@ A rest between spans would only spread the same stalls, and a fixed one could le
 | An unfinished upgrade | The seeded days, `shard.TestASegmentOfVersionSixIsDatedByALaterSeal` |
 | Sealed and archived history | All of it, and `expiry.TestALostSegmentHoldsOnlyItsShardUntilACopyIsPutBack` |
 | TypeScript | `conformance.TestAStateOutlastsItsEntries`, with a real child |
-| A new build | `expiry.TestABuildThatCannotReadABeginningNeverStartsItsSubjectEmpty`, `expiry.TestInADeployOnlyTheBuildsThatCanReadABeginningAreGivenItsSubject`, `expiry.TestALoadPassesOverASnapshotForTheBeginning` |
+| A new build | `expiry/deploys_test.go`, `expiry.TestABuildThatCannotReadABeginningNeverStartsItsSubjectEmpty`, `expiry.TestInADeployOnlyTheBuildsThatCanReadABeginningAreGivenItsSubject`, `expiry.TestALoadPassesOverASnapshotForTheBeginning` |
 | Questions, stops, labels, mending | The seeded days |
 | The console | `test.TestConsoleSaysWhereAJournalBegins`, in a browser |
 
