@@ -233,6 +233,7 @@ func TestAHomeRestoredFromBeforeTheFinishWaitsForTheKeysOfOneThatIsGone(t *testi
 		sites["south"].UnfinishedAt(version.Previous).Found().Start("south-worker")
 		sites["north"].Found().Start("north-worker")
 		time.Sleep(3 * time.Second)
+		require.NoError(t, completeImport(t, sites["north"], "south"), "a site that ran version 6 may have used keys")
 		south := b.loseNorth(t, sites, homes)
 		restoreWithWorker(south, south.Backup())
 		south.Finish()

@@ -467,6 +467,7 @@ func (b *billing) afterNorthIsGone(t *testing.T, changes ...func(*node.Config)) 
 func (b *billing) loseNorth(t *testing.T, sites map[string]*nodetest.Site, homes map[string]string, changes ...func(*node.Config)) *nodetest.Site {
 	north, south := sites["north"], sites["south"]
 	b.billIn(t, north, invoice)
+	require.EqualValues(t, 1, b.charges.Load())
 	north.Kill(north.Servers()...)
 
 	adjust := south.Adjust
