@@ -6,7 +6,7 @@ import "github.com/tessel-freight/tessel/internal/core/pb"
 func (f *Fleet) LinkedTo(name string, boot uint64) string {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	if r := f.find(name, boot); r != nil && r.linked(f.clock.Uptime()) {
+	if r := f.lookUp(name, boot); r != nil && r.linked(f.clock.Uptime()) {
 		return r.server
 	}
 	return ""

@@ -83,6 +83,16 @@ func (f *Fleet) Report(report *pb.TractorLinks) {
 	}
 }
 
+// Introduce tells a shard's leader of a link that has just come into use, ahead of the next report.
+// Frames keep their order, so the leader has heard the tractor before it gets any call that comes by that link.
+func (f *Fleet) Introduce(link *pb.TractorLink, shard uint32) {
+	report := &pb.TractorLinks{Links: []*pb.TractorLink{link}}
+	f.hear(f.roster.Name(), report)
+	if leader := f.roster.View().Leaders[shard]; leader.Term != 0 && leader.Link.Name != f.roster.Name() {
+		f.mesh.Send(leader.Link.Name, membership.TractorLinksChannel, pb.Encode(report))
+	}
+}
+
 // ReportSilent tells the site which silent tractors still hold their subjects, which only their shard knows.
 func (f *Fleet) ReportSilent(silent []*pb.TractorLink) {
 	if report := (&pb.TractorLinks{Silent: silent}); len(silent) > 0 {
@@ -105,7 +115,7 @@ func (f *Fleet) hear(server string, report *pb.TractorLinks) {
 	defer f.mu.Unlock()
 	now := f.clock.Uptime()
 	for _, link := range report.Links {
-		r := f.find(link.Name, link.Boot)
+		r := f.findOrAdd(link.Name, link.Boot)
 		if r == nil || link.Attachment < r.Attachment || r.Subject != "" && r.Subject != link.Subject {
 			continue
 		}
@@ -114,7 +124,7 @@ func (f *Fleet) hear(server string, report *pb.TractorLinks) {
 		*r = record{TractorLink: link, code: cmp.Or(link.Code, r.code), server: server, heardAt: now - time.Duration(link.UnheardMs)*time.Millisecond}
 	}
 	for _, word := range report.Silent {
-		if r := f.find(word.Name, word.Boot); r != nil && !r.linked(now) {
+		if r := f.findOrAdd(word.Name, word.Boot); r != nil && !r.linked(now) {
 			f.index(r, word.Subject)
 			// A link is shared with those who asked for it, so it is never changed.
 			link := r.CloneVT()
@@ -132,10 +142,18 @@ func (f *Fleet) index(r *record, subject string) {
 	}
 }
 
-// find adds a record if there is none, and returns nil if there is no room.
-func (f *Fleet) find(name string, boot uint64) *record {
+// lookUp returns nil if there is no record.
+func (f *Fleet) lookUp(name string, boot uint64) *record {
 	if i := slices.IndexFunc(f.byName[name], func(r *record) bool { return r.Boot == boot }); i >= 0 {
 		return f.byName[name][i]
+	}
+	return nil
+}
+
+// findOrAdd needs the write lock, and returns nil if there is no room.
+func (f *Fleet) findOrAdd(name string, boot uint64) *record {
+	if r := f.lookUp(name, boot); r != nil {
+		return r
 	}
 	if f.records >= maxRecords {
 		return nil
@@ -231,7 +249,7 @@ func (f *Fleet) Unheard(match func(subject string) bool) (links []*pb.TractorLin
 func (f *Fleet) Knows(host *tesselv1.Host) bool {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	return slices.ContainsFunc(f.byName[host.Name], func(r *record) bool { return r.Boot == host.Boot })
+	return f.lookUp(host.Name, host.Boot) != nil
 }
 
 // Wake tells a subject's tractor, if it is linked, to look at its shard.

@@ -131,6 +131,7 @@ func (l *link) use(earlier, tractor *pb.TractorLink) error {
 	if err := subject.CheckLabel("tractor", tractor.Name); err != nil {
 		return refusal.New(refusal.Invalid, "%v", err)
 	}
+	code := tractor.Code
 	switch refused = cmp.Or(refused, l.code.take(tractor)); {
 	case refused != nil:
 		return refused
@@ -141,9 +142,16 @@ func (l *link) use(earlier, tractor *pb.TractorLink) error {
 		return refusal.New(refusal.Invalid, "a link serves one subject")
 	}
 	l.mu.Lock()
-	l.tractor, l.shard, l.usedAt = tractor, shard, l.heardAt
+	now := l.heardAt
+	fresh := earlier == nil || earlier.Attachment != tractor.Attachment || now-l.usedAt > unusedAfter
+	l.tractor, l.shard, l.usedAt = tractor, shard, now
 	l.mu.Unlock()
-	if earlier == nil || earlier.Attachment != tractor.Attachment || earlier.Holds != tractor.Holds {
+	if fresh {
+		standing := l.standing(now)
+		standing.Code = code
+		l.Fleet.Introduce(standing, shard)
+	}
+	if fresh || earlier.Holds != tractor.Holds {
 		l.attached.Ring()
 	}
 	return nil
