@@ -45,7 +45,7 @@ func inCluster(t *testing.T, test func(*cluster)) {
 
 func routes(self, leader int) *tesselv1.Routes {
 	return &tesselv1.Routes{
-		Cluster: "test", Site: "north", Servers: addresses, Self: int32(self),
+		Cluster: "test", Site: "north", Servers: addresses, Self: int32(self), Era: 1,
 		Leaders: slices.Repeat([]int32{int32(leader)}, gatewaytest.Shards),
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/lane"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
@@ -24,6 +25,19 @@ func (c *Client) shareEra(site string) {
 	for _, l := range links {
 		l.era = latest
 	}
+}
+
+// lacksMapOf reports whether its server is of a site, and has yet to reach it.
+func (l *link) lacksMapOf(site string) bool {
+	return l.routes.Era == 0 && l.routes.Site == site && ownAddress(l.routes) != ""
+}
+
+// holdForEra refuses an attempt as its server would. If it were sent and not answered, the call would be tied to an era that was only a guess.
+func (c *Client) holdForEra(k *call) {
+	refused := refusal.New(refusal.Unavailable, "%s has not reached site %s yet", k.link.server.address, k.to.site)
+	k.link, k.avoid, k.last = nil, k.link.server, refusal.Receipt(refused)
+	k.held++
+	c.retryLater(k, backOff(k.held, refused))
 }
 
 // followEra readies a call for an attempt on a link. If its site is restored, the site may forget the attempt.

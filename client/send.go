@@ -37,7 +37,8 @@ type call struct {
 	// next is the neighbour among the arrivals.
 	next *call
 
-	attempts int
+	// held counts the attempts that it did not make, since their servers had no map.
+	attempts, held int
 	// era is the site's, or 0 if that was not known, at the first attempt that may have run. firstSent dates that attempt.
 	era       uint64
 	firstSent int64
@@ -188,6 +189,10 @@ func (c *Client) dispatch(k *call) {
 		}
 		return
 	}
+	if k.link.lacksMapOf(to.site) {
+		c.holdForEra(k)
+		return
+	}
 	k.queuedAt, k.waitsFrom, k.leader = c.ticks, c.ticks, c.leaderOf(to)
 	if k.link == k.leader {
 		c.book(k, c.awakeAt, resendTicks)
@@ -205,7 +210,7 @@ func (k *call) queuedOn(l *link) bool { return k.link == l && k.tag == 0 }
 
 func (k *call) destination() destination {
 	to := k.to
-	to.avoid, to.attempts = k.avoid, k.attempts
+	to.avoid, to.attempts = k.avoid, k.attempts+k.held
 	return to
 }
 

@@ -371,7 +371,7 @@ func TestReportsThatAreAnsweredAsPendingDoNotPassForASlowLine(t *testing.T) {
 		}
 		all, servers := slices.Concat(addresses, []string{"d:1", "e:1"}), c.servers[:]
 		for i := len(addresses); i < len(all); i++ {
-			servers = append(servers, c.serve(all[i], c.site, &tesselv1.Routes{Cluster: "test", Site: "north", Servers: all, Self: int32(i), Leaders: routes(0, 0).Leaders}))
+			servers = append(servers, c.serve(all[i], c.site, &tesselv1.Routes{Cluster: "test", Site: "north", Servers: all, Self: int32(i), Era: 1, Leaders: routes(0, 0).Leaders}))
 		}
 		for _, server := range servers {
 			server.OnQuery(func(context.Context, uint32, *pb.Query) (*pb.Answer, error) {

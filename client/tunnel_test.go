@@ -13,7 +13,7 @@ import (
 
 func routesOf(siteID uint64, self, leader int) *tesselv1.Routes {
 	r := routes(self, leader)
-	r.SiteId, r.Era = siteID, 1
+	r.SiteId = siteID
 	return r
 }
 

@@ -81,5 +81,5 @@ The comparison with PostgreSQL skipped without `micromamba`, which CI needs only
 
 A model that wrote neither read two later changes:
 
-- `TestARestoredSiteSavesWithOneFounderMissing` is as strict for its purpose. Its new wait steps round [an open bug](bugs/a-request-as-a-restored-site-starts-ended-unknown.md), which needs a test of its own.
+- `TestARestoredSiteSavesWithOneFounderMissing` is as strict for its purpose. Its new wait stepped round [a bug](bugs/a-request-as-a-restored-site-starts-ended-unknown.md), and went when that was fixed.
 - `TestARestoredHomeRepeatsNoKeyThatIsImportedBeforeTheLossIsClosed` has one more assertion, and lost a case: an import without `--complete`, after restoring a backup from before the finish. Such a backup now tells of the old home, so `TestAHomeWhoseBackupCannotTellOfTheOldOneRepeatsNoKeyThatIsImported` has the case, with one from before that home began.

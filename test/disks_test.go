@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/api/paging"
 )
 
@@ -48,19 +47,5 @@ func TestARestoredSiteSavesWithOneFounderMissing(t *testing.T) {
 	for _, server := range s.Servers[:2] {
 		require.NoError(t, server.Start())
 	}
-	// A request that goes to a server before that knows of the restore may rightly end unknown.
-	for _, server := range s.Servers[:2] {
-		s.awaitDescribing(server.API, subject)
-	}
 	require.Equal(t, uint64(2), s.append(subject, `{"events":[{"type":"new"}]}`).Position)
-}
-
-func (s *site) awaitDescribing(address, subject string) {
-	c, err := client.New([]string{address}, client.WithCredential(s.Credential), client.WithGivenAddressesOnly())
-	require.NoError(s.t, err)
-	defer c.Close()
-	await(s.t, address+" describes "+subject, func() bool {
-		_, err := c.API().Describe(s.context(), &tesselv1.DescribeRequest{Subject: subject})
-		return err == nil
-	})
 }

@@ -1,14 +1,23 @@
 # A request that was sent as a restored site started ended unknown
 
-**Open.** Nothing is lost or repeated, and the answer is true.
+Nothing was lost or repeated, and the answer was true.
 
 **Found** by `test.TestARestoredSiteSavesWithOneFounderMissing`, under the race detector on an overloaded machine: 3 of 23 runs. A Go client that outlived a restore sent a new request as the servers started.
-It was told that an earlier attempt may have run, and that its id was from before the restore.
+It was told that an earlier attempt may have run, and that its id was from before the restore. For a while that test stepped round the bug with a wait.
 
-**Cause, as inferred from the code and not traced.** Only the first founder has the restored folder. The others take callers before they have the site's map, and so tell no era. The client makes its id under the old one.
-A definite refusal would teach it the new era, but an attempt that a stall leaves unanswered pins the id. Clients now link again within 200 ms while calls wait, which probably widened that window.
+**Cause.** Only the first founder has the restored folder. The others take callers before they have the site's map, and so tell no era. The client made its id under the first.
+A definite refusal would teach it the new era, but an attempt that a stall leaves unanswered pins the id. `client.TestARequestThatIsSentAsARestoredSiteStartsIsSaved` plays that in memory, and got the same words.
 
-**The fix that is left to try:** the client holds a request with an id of its own making while its link has told no era, for as long as another link may tell one.
+| Fix | Verdict |
+| --- | --- |
+| Hold a request while no link has told an era. | Not whole. A link to the earlier site may have told one, and still be open. |
+| Leave the request in its link's queue until the server has the map. | It would wait there for seconds, though another server has the map, and end with no reason. |
+| Send no request to a server that says it has no map. | Chosen. Such a server refuses them all, so the client gives that refusal itself, and goes on as after any other. Reads and operators' calls still reach it. |
 
-**The test was changed.** It is about saving with a founder missing, so it now first waits until both servers can describe the subject. Its assertion is the same. It then passed 34 of 34 runs under the same load.
-No test shows the bug itself.
+It costs a comparison for each attempt. With the wait taken out, under the race detector and four runs at once on two cores, the first test passed 46 runs of 46. Beside it, without the fix, it failed 3 of 46.
+
+**The TypeScript and Python clients** lack the fault, by their code. Their ids are UUIDv7s, so the clock dates a request, and not what a server has told.
+
+**What is left.** A tractor, or a server that forwards to another site, may tell no era for the subject and still run the request, so the client must send it. If that site was restored and the first attempt gets no answer, the end is `unknown`, which is true.
+
+**Tests that changed.** The stand-in servers of the client's tests told no era, which no working server does. They now tell the first. The test of dates from the clock uses stand-ins for tractors instead, with the same assertion.

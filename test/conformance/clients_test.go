@@ -67,7 +67,7 @@ func startSite(t *testing.T, adjust ...func(*gateway.Config)) *scriptedSite {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &scriptedSite{Listener: listener}
-	routes := &tesselv1.Routes{Cluster: "test", Site: "yard", Servers: []string{s.Addr().String()}, Leaders: make([]int32, gatewaytest.Shards)}
+	routes := &tesselv1.Routes{Cluster: "test", Site: "yard", Era: 1, Servers: []string{s.Addr().String()}, Leaders: make([]int32, gatewaytest.Shards)}
 	backend, _ := gatewaytest.Serve(t, gatewaytest.NewSite(), routes, s, adjust...)
 	backend.OnSend(func(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) { done(s.answer(req)) })
 	return s
