@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,6 +111,32 @@ func TestAnOldSpoolIsToldWhichOfItsExpiredStepsWereSaved(t *testing.T) {
 			jobs = append(jobs, string(c.Promise.Data))
 		}
 		require.Equal(t, []string{"never", "second"}, jobs)
+	})
+}
+
+func TestARejectedStepsCommitmentOutlastsTheEntryAtItsPosition(t *testing.T) {
+	inExpiringYard(t, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.awaitHolding().goOffline()
+		id := tr.record(tesselv1.Status_PROVISIONAL, "owe", &tesselv1.Call{Target: "coast"}).Commitments[0]
+		y.await("it starts", func() bool { return len(y.vehicle.calls(id)) == 1 })
+		tr.takeOver()
+		tr.heal()
+		y.await("its step is rejected", func() bool { return tr.describe().RejectedCount > 0 })
+		for i := range 5 {
+			tr.call(fmt.Sprint("ashore", i))
+		}
+		tr.awaitExpiry()
+		require.Equal(t, cancelled, tr.commitment(id).GetState())
+
+		tr.refusalOf(y.client.ReportDone(y.ctx, y.vehicle.calls(id)[0], nil))
+		warned := func() bool { return strings.Contains(tr.warnings(), "contradict") }
+		y.await("the status warns", warned)
+		_, err := y.client.API().ResolveCommitment(y.ctx, &tesselv1.ResolveCommitmentRequest{
+			Subject: tr.subject, Id: id, State: cancelled, By: "lee", Reason: "seen", DismissContradiction: true,
+		})
+		require.NoError(t, err)
+		y.await("the warning ends", func() bool { return !warned() })
 	})
 }
 

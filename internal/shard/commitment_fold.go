@@ -30,7 +30,8 @@ func (v *view) lookUpCommitment(h *head, id string) *commitment.Record {
 	}
 	at := commitment.OriginOf(id).Position
 	f := folder{view: v, of: h, next: changeAt{position: at}, last: at, left: 1, only: id}
-	if unread := f.fold(); unread != nil {
+	// A rejected step outlasts the entry that took its position.
+	if unread := f.fold(); unread != nil && (row == nil || unread.Expired() == nil) {
 		must(unread)
 	}
 	if len(f.found) == 0 {
