@@ -105,7 +105,10 @@ func (l *commitmentPager) visit(key, value []byte) bool {
 		if !l.endSubject() {
 			return false
 		}
-		l.turnTo(owner)
+		// Expiry drops the sparse index entries that led to the first ordinals, of which some may still be open.
+		if l.turnTo(owner); l.expired > 0 && table(key[0]) == openedTable && !l.follow(1, 1) {
+			return false
+		}
 	}
 	ordinal, tag := cutNumber(rest)
 	if len(tag) > 0 {

@@ -194,6 +194,28 @@ func TestAListingGoesOnFromABeginningInTheMiddleOfItsOpenings(t *testing.T) {
 	})
 }
 
+func TestOpenWorkIsListedHoweverManyLaterEntriesHaveExpired(t *testing.T) {
+	onSite(t, func(t *testing.T, s *site) {
+		s.found().confirm(period)
+		subject := named("crane")
+		var want []string
+		for i := range 600 {
+			job := fmt.Sprint(i)
+			if i%100 == 3 {
+				job = "held" + job
+				want = append(want, job)
+			}
+			s.send(subject, order{Job: job})
+		}
+		s.await("all have expired", func() bool { return s.begins(subject).GetAfter() == s.head(subject).Position })
+		s.send(subject, order{Job: "new"})
+		for _, size := range []uint32{0, 1, 4} {
+			require.Equal(t, append(want, "new"), s.jobs(&tesselv1.ListCommitmentsRequest{Limit: size}))
+			require.Equal(t, append(want, "new"), s.jobs(&tesselv1.ListCommitmentsRequest{Subject: subject, Limit: size}))
+		}
+	})
+}
+
 func TestAFeedIsToldThatItsCursorHasExpired(t *testing.T) {
 	onSite(t, func(t *testing.T, s *site) {
 		s.found().confirm(period)
