@@ -221,6 +221,10 @@ func (c *continuous) run(ctx context.Context) {
 		if p := c.progress; p.LogBytes > max(seriesLogBytes, p.StateBytes) || len(p.Parts) > int(c.catalog().scaled(seriesTime)/cutEvery)+int((p.StateBytes+p.LogBytes)/partBytes) {
 			c.spent.Ring()
 		}
+		// Only a manifest tells a restore which founders not to wait for.
+		if c.hasPoint.Load() && !slices.Equal(c.removed, c.removedServers()) {
+			c.spent.Ring()
+		}
 		c.note(time.Time{}, err)
 		for c.Clock.Uptime()-began < cutEvery && c.unsent.Len() < partBytes && syncx.Sleep(ctx, followEvery) {
 			if c.followLogs(ctx, -1) != nil {

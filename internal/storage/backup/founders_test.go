@@ -123,20 +123,24 @@ func TestAnOldCopyOfARestoredServerDoesNotGoOnWithoutTheThird(t *testing.T) {
 	})
 }
 
+func (y *yard) replaceTwoFounders(t *testing.T) {
+	y.Start("yard4", "yard5")
+	y.awaitServers(5)
+	for _, founder := range []string{"yard1", "yard2"} {
+		_, err := y.client.Admin().RemoveServer(t.Context(), &tesselv1.ServerRequest{Server: founder})
+		require.NoError(t, err)
+		y.Await("the removal", func(status *tesselv1.SiteStatus) bool {
+			host := nodetest.Host(status, founder)
+			return host == nil || host.State == tesselv1.ServerState_REMOVED
+		})
+		y.Kill(founder)
+		y.AwaitHealth()
+	}
+}
+
 func TestARestoredSiteWaitsForNoFounderThatWasRemoved(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
-		y.found().Start("yard4", "yard5")
-		y.awaitServers(5)
-		for _, founder := range []string{"yard1", "yard2"} {
-			_, err := y.client.Admin().RemoveServer(t.Context(), &tesselv1.ServerRequest{Server: founder})
-			require.NoError(t, err)
-			y.Await("the removal", func(status *tesselv1.SiteStatus) bool {
-				host := nodetest.Host(status, founder)
-				return host == nil || host.State == tesselv1.ServerState_REMOVED
-			})
-			y.Kill(founder)
-			y.AwaitHealth()
-		}
+		y.found().replaceTwoFounders(t)
 		file := y.Backup()
 		y.Kill(y.Servers()...)
 		clear(y.Disks)
@@ -150,5 +154,21 @@ func TestARestoredSiteWaitsForNoFounderThatWasRemoved(t *testing.T) {
 		y.Restore(file)
 		_, _, err := y.obey.Send(t.Context(), y.Client(), named("a"), order{Note: "new"})
 		require.NoError(t, err, "the site waits")
+	})
+}
+
+func TestAContinuousBackupKnowsOfFoundersThatWereRemovedSinceItBegan(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		catalog := y.withArchive(fault.NewArchive(1), true)
+		y.found().send(named("a"), order{Note: "saved"})
+		time.Sleep(10 * time.Second)
+		y.replaceTwoFounders(t)
+		time.Sleep(10 * time.Second)
+		y.Kill(y.Servers()...)
+		clear(y.Disks)
+		from, err := catalog.Open(t.Context(), "")
+		require.NoError(t, err)
+		defer from.Close()
+		require.ErrorContains(t, y.TryRestoreFrom("yard3", from), "--bring-back yard1,yard2")
 	})
 }

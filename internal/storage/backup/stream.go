@@ -48,12 +48,23 @@ type stream struct {
 	// pace holds back copies and segments. Logs cannot wait.
 	pace              *rate.Limiter
 	followed, wroteAt time.Duration
+	// removed names the servers that the site had removed when this process took the stream up.
+	removed []string
+}
+
+func (s *Service) removedServers() (names []string) {
+	for _, server := range s.Map().GetServers() {
+		if server.State == tesselv1.ServerState_REMOVED {
+			names = append(names, server.Name)
+		}
+	}
+	return names
 }
 
 // newStream goes on from some progress, or from the start if that is nil.
 func (s *Service) newStream(progress *pb.BackupProgress, mibPerSecond uint32) (*stream, error) {
 	st := &stream{leaders: leaders{Service: s}, progress: progress, pace: rate.NewLimiter(rate.Limit(cmp.Or(mibPerSecond, DefaultRate))*(1<<20), 2*frameBytes)}
-	st.frames = newFrameWriter(&st.unsent)
+	st.frames, st.removed = newFrameWriter(&st.unsent), s.removedServers()
 	siteID := s.Map().GetSiteId()
 	switch {
 	case siteID == 0:
@@ -64,11 +75,9 @@ func (s *Service) newStream(progress *pb.BackupProgress, mibPerSecond uint32) (*
 		for range s.Shards {
 			st.progress.Marks = append(st.progress.Marks, new(pb.CopyMark))
 		}
-		manifest := &pb.Manifest{Cluster: s.Cluster, Site: s.Site, Taken: timestamppb.New(now), Shards: uint32(s.Shards), Founding: s.Map().GetFounding()}
+		manifest := &pb.Manifest{Cluster: s.Cluster, Site: s.Site, Taken: timestamppb.New(now), Shards: uint32(s.Shards), Founding: s.Map().GetFounding(), Removed: st.removed}
 		for _, server := range s.Map().GetServers() {
-			if server.State == tesselv1.ServerState_REMOVED {
-				manifest.Removed = append(manifest.Removed, server.Name)
-			} else if server.Address != "" && !s.Map().GetDrill() {
+			if server.State != tesselv1.ServerState_REMOVED && server.Address != "" && !s.Map().GetDrill() {
 				manifest.Addresses = append(manifest.Addresses, server.Address)
 			}
 		}
