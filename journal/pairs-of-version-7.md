@@ -20,6 +20,8 @@ Some words were false too.
 - `tessel history expire --yes` answered that no operator had confirmed the period, for each shard. Those reasons were from its last look.
 - `tessel subject replay` counted expired entries among those that it had replayed.
 
+The 77 days with expiry among seeds 1 to 400 passed after the fixes.
+
 ## What held
 
 Each ran once, and none was kept as a test: what it rests on is a row that expiry never touches, or it has a test in parts. "Expired" means that every entry of the subject had gone.
@@ -33,6 +35,7 @@ Each ran once, and none was kept as a test: what it rests on is a row that expir
 | A tractor that ran an action offline, and came back after a takeover, a restore or an abandonment, a ruling and expiry | In memory | The action ran once, its offline step was rejected, and it got its subject back. After the takeover its report contradicted a ruling of `cancelled`; the other two were ruled `fulfilled`. |
 | A tractor whose steps were saved and expired before it heard of that | In memory | None was rejected or repeated. |
 | Another site, restored after a message's entry had expired at its sender | In memory | Each message came once and in order, from the deliveries that the sender keeps. |
+| The same, with more than those deliveries | In memory | The sender's site listed the gap and held expiry back. After a write-off there, the rest came. |
 | A period on an unfinished site, the finish, and a restore from before that | In memory | The confirmation was refused, and nothing went early. |
 | A wrong `apply`, mended behind a new version with an upgrade | In memory | A short journal's state was right. |
 | A TypeScript kind: a new version with an upgrade, a rollback without reading ahead, and one with it | Real servers and a tractor, after the fixes | Every sum was right. Without reading ahead the subjects stopped and said why, and a queued request ran later. |
@@ -44,7 +47,7 @@ In that last run the stops of version 6's calls reached the crane, but counted a
 
 - Traces, and discarding, beside anything. They were only read.
 - Questions, stops and labels in TypeScript beside expiry, a restore or another site; and any TypeScript app on a tractor of version 6.
-- Questions across sites beside expiry, and a restored site whose lost messages are past the kept deliveries and have expired.
+- Questions across sites beside expiry.
 - Keys in two entries beside an abandonment or another site.
 - A commitment that folds after its seven days, beside expiry.
 - The hour's wait, and the other holds, at a real period.
