@@ -79,7 +79,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 
 - [The Python client](python-client.md): safe retries and revocations on the standard library alone.
 - [Questions between subjects](questions.md): a message and two timers, late replies, and answering for a retired subject.
-- [Two open bugs after a loss](two-open-bugs-after-a-loss.md): a returned reply that was lost, and the design of a fix for stopped work that stays open.
+- [Two open bugs after a loss](two-open-bugs-after-a-loss.md): a returned reply that was lost, and stopped work that stayed open. Both are fixed.
 - [A first user of jobs](a-first-user-of-jobs.md): questions and stops from the manual alone, under faults, and seven finds.
 - [Finding late jobs](finding-late-jobs.md): where labels and due times live, and their indexes.
 - [Stops](stops.md): telling accepted work to give up, at no cost to work that is never cancelled.

@@ -44,4 +44,4 @@ Not tried: TypeScript and workers under faults, a second site, an abandonment, a
 
 ## What to do first
 
-Find 4. `FAILED` is distrusted because the lost steps may have gone on under a fresh key. They cannot have if the backup already has the cancel, so that report could count. Otherwise let it put the work in doubt at once. [Both are weighed](two-open-bugs-after-a-loss.md#stopped-work-stays-open), and a test shows it.
+Find 4. `FAILED` is distrusted because the lost steps may have gone on under a fresh key. They cannot have if the backup already has the cancel, so that report could count. Otherwise let it put the work in doubt at once. [Both are weighed](bugs/stopped-work-stayed-open.md), and the doubt was built.

@@ -45,9 +45,14 @@ inline hear(r, state) {
 			settle(state); c.keyFreed = state == CANCELLED && BUG_FAILURE_FREES_KEY
 		:: else
 		fi
-	:: else -> c.shown = !BUG_STRAY_IS_DROPPED
+	:: else -> c.shown = !BUG_STRAY_IS_DROPPED;
+		if
+		:: matches(r) && c.phase == ACCEPTED && !BUG_FAILED_ECHO_STAYS_OPEN -> c.phase = DOUBTED; notice = 0; late = 0
+		:: else
+		fi
 	fi;
-	assert(state == WORKING || c.phase == state || c.shown)
+	assert(state == WORKING || c.phase == state || c.shown);
+	assert(c.phase != ACCEPTED || state == WORKING || !matches(r))	/* work that has ended awaits no report */
 }
 
 #define CALL(r) \

@@ -12,7 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // brakingVehicle takes stops too.
@@ -154,7 +154,6 @@ func TestAnUnansweredStopFollowsItsSubjectEverywhere(t *testing.T) {
 }
 
 func TestWorkThatWasCancelledBeforeABackupDoesNotStayOpenAfterItsFailure(t *testing.T) {
-	knownbug.Expect(t, "stopped work stays open")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.park("job")
 		id, token := tr.accepted("to the crane", "")
@@ -173,6 +172,53 @@ func TestWorkThatWasCancelledBeforeABackupDoesNotStayOpenAfterItsFailure(t *test
 		require.True(t, err == nil || c.StrayReport != nil, "the report did not arrive: %v", err)
 		require.NotEqual(t, open, c.State, "stopped work stays open")
 	}, withBrakes, func(y *yard) { y.reportWithin = time.Hour })
+}
+
+func TestWorkThatFailsAfterALossCanBeRuledOnAtOnce(t *testing.T) {
+	for name, lose := range map[string]func(*yard, *tractor){
+		"a restore": func(y *yard, _ *tractor) {
+			y.Restore(y.Backup())
+			y.client = y.Client()
+		},
+		"an abandonment": func(y *yard, tr *tractor) { y.loseWhatFollows(func() { tr.call("lost") }) },
+	} {
+		for _, holder := range []string{"a server", "a tractor"} {
+			t.Run(name+" with "+holder, func(t *testing.T) {
+				inYard(t, 1, func(t *testing.T, y *yard) {
+					tr := y.park("t1")
+					if holder == "a tractor" {
+						tr.start().awaitHolding()
+					}
+					id, token := tr.accepted("to the crane", "")
+					lose(y, tr)
+					if holder == "a tractor" {
+						tr.awaitHolding()
+					}
+					fail := func() *tesselv1.Commitment {
+						require.Equal(t, open, tr.commitment(id).State)
+						require.Equal(t, refusal.WrongState, y.refusalOf(y.client.ReportFailed(y.ctx, token, "no way through")))
+						c := tr.awaitState(id, inDoubt)
+						require.Contains(t, c.Doubt, "reported as failed")
+						require.Equal(t, "no way through", c.StrayReport.GetReason())
+						return c
+					}
+					fail()
+
+					// An earlier word of work comes late, and the failure is repeated.
+					y.told(y.client.ReportWorking(y.ctx, token, ""))
+					tr.awaitState(id, open)
+					c := fail()
+
+					_, err := y.client.API().ResolveCommitment(y.ctx, &tesselv1.ResolveCommitmentRequest{
+						Subject: tr.subject, Id: id, State: cancelled, By: "kim", Reason: "it has not moved", EchoMs: c.EchoMs, ReportBy: c.Acceptance.ReportBy,
+					})
+					require.NoError(t, err)
+					tr.awaitState(id, cancelled)
+					require.Len(t, y.vehicle.calls(id), 1)
+				}, func(y *yard) { y.reportWithin = time.Hour })
+			})
+		}
+	}
 }
 
 func TestWorkIsStoppedDuringAnUpgrade(t *testing.T) {

@@ -76,6 +76,8 @@ const (
 	falseOriginsAreNoted rule = 7
 	// A step may record a stop, and a cancel is news to work that has only missed a term.
 	stopsAreRecorded rule = commitment.RecordsStops
+	// The step that takes an echo's failure, which settles nothing, may put its accepted work in doubt.
+	_ rule = commitment.DoubtsFailedEchoes
 	// A ruling that has no effect stays in the inbox until a step records it.
 	overtakenRulingsAreRecorded rule = 7
 )

@@ -91,7 +91,7 @@ func (s Step) guardHandBack(r *Record, _ *Change) string {
 func (s Step) guardDoubt(r *Record, _ *Change) string {
 	c := r.Commitment
 	if Accepted.Has(c) {
-		return s.guardSilence(c)
+		return s.guardDoubtOfWork(c)
 	}
 	if verdict := s.Taken.GetVerdict(); InDoubt.Has(c) { // Only the loss of its key gives a doubt a new reason.
 		return unless(ReleasedEarly(c) && c.EchoMs > 0 && verdict.GetCommitment() == c.Id && !verdict.Granted, notOpenAndReleased)

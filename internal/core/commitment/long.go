@@ -19,6 +19,9 @@ const KnowsLongActions = 5
 // KeepsEvidence is the first that takes what rejected steps and late answers show, and dates a word of work that a tractor kept.
 const KeepsEvidence = 6
 
+// DoubtsFailedEchoes is the first in which accepted work falls in doubt when its failure can only be shown.
+const DoubtsFailedEchoes = 7
+
 // Bearing is what an outside report means for a commitment as it stands.
 type Bearing uint8
 
@@ -55,14 +58,21 @@ func BearingOf(c *tesselv1.Commitment, report *tesselv1.OutsideReport, format ui
 
 // speaksFor reports whether what became of one call holds for the whole commitment.
 func speaksFor(c *tesselv1.Commitment, token *tesselv1.Token, state tesselv1.CommitmentState, format uint32) bool {
-	release, repeat := token.GetRelease(), c.Promise.GetRepeat()
-	switch {
+	return namesItsWork(c, token, state, format) && !failsInconclusively(c, state)
+}
+
+// failsInconclusively reports whether the lost steps may have done the work under a fresh key, though it failed under this one.
+func failsInconclusively(c *tesselv1.Commitment, state tesselv1.CommitmentState) bool {
+	return state == tesselv1.CommitmentState_CANCELLED && c.EchoMs > 0 && c.Promise.GetKey() == "" && c.Promise.GetRepeat() != tesselv1.Repeat_HARMLESS
+}
+
+// namesItsWork reports whether what became of one call holds for the work under the commitment's present key.
+func namesItsWork(c *tesselv1.Commitment, token *tesselv1.Token, state tesselv1.CommitmentState, format uint32) bool {
+	switch release := token.GetRelease(); {
 	case token.GetStartedOffline():
 		return doneByAnyCall(c, state)
 	case c.ReportWithinMs == 0 || token.GetFreshKeys() != c.FreshKeys:
 		return false
-	case state == tesselv1.CommitmentState_CANCELLED && c.EchoMs > 0 && c.Promise.GetKey() == "" && repeat != tesselv1.Repeat_HARMLESS:
-		return false // The lost steps may have done the work under a fresh key.
 	case SameRelease(release, c.Release):
 		return true
 	default:
@@ -108,6 +118,8 @@ func OnOutsideReport(c *tesselv1.Commitment, report *tesselv1.OutsideReport, for
 	case bearing == Strays && !showsStray(c, report):
 		stray := &tesselv1.OutsideReport{Token: report.Token, State: report.State, By: report.By, Reason: brief(report.Reason)}
 		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_StrayReport{StrayReport: stray}}
+	case bearing == Strays: // It may have been accepted since that was shown.
+		return OnShownFailure(c, report, format)
 	case bearing == Renews:
 		change = acceptingCall(c, report.Token.Release, report.By, report.Reason, format)
 		if report.KeptUnixMs != 0 {
@@ -122,6 +134,14 @@ func OnOutsideReport(c *tesselv1.Commitment, report *tesselv1.OutsideReport, for
 	}
 	change.Token = report.Token
 	return change
+}
+
+// OnShownFailure puts accepted work in doubt if it has failed and that settles nothing, since no other report will come. report may be nil.
+func OnShownFailure(c *tesselv1.Commitment, report *tesselv1.OutsideReport, format uint32) *Change {
+	if format < DoubtsFailedEchoes || !Accepted.Has(c) || !failsInconclusively(c, report.GetState()) || !namesItsWork(c, report.Token, report.State, format) {
+		return nil
+	}
+	return Doubt(c.Id, "the work was reported as failed, but steps that a restore or an abandonment lost may have done it under another key")
 }
 
 // showsStray reports whether a commitment shows as much already. A late word that work goes on does not hide its ending.
@@ -248,8 +268,11 @@ func (s Step) guardStray(_ *Record, change *Change) string {
 	return unless(taken.GetCommitment() == change.Id && taken.GetOutside() != nil, notTaken)
 }
 
-// guardSilence trusts a tractor with the time, as for its timers.
-func (s Step) guardSilence(c *tesselv1.Commitment) string {
+// guardDoubtOfWork trusts a tractor with the time, as for its timers.
+func (s Step) guardDoubtOfWork(c *tesselv1.Commitment) string {
+	if report := s.Taken.GetReport(); report.GetCommitment() == c.Id && OnShownFailure(c, report.GetOutside(), s.Format) != nil {
+		return ""
+	}
 	notice := s.Taken.GetSilence()
 	late := notice.GetCommitment() == c.Id && notice.ReportByUnixMs == ReportBy(c)
 	return unless(late || c.Promise.GetOnBoard() && !s.ashore(), "its work is accepted, and its report is not late")

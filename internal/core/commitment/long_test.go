@@ -2,10 +2,12 @@ package commitment_test
 
 import (
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
@@ -47,6 +49,37 @@ func TestWhichCallsAReportSpeaksFor(t *testing.T) {
 				want = map[tesselv1.CommitmentState]commitment.Bearing{tesselv1.CommitmentState_OPEN: renews, fulfilled: settles, cancelled: settles}[state]
 			}
 			assert.Equal(t, want, commitment.BearingOf(row.c, report, commitment.HearsEarlierCalls), "%s, %v, in format 6", name, state)
+		}
+	}
+}
+
+func TestOnlyItsOwnUntrustedFailurePutsAcceptedWorkInDoubt(t *testing.T) {
+	accepted := func(c *tesselv1.Commitment, position uint64) *tesselv1.Commitment {
+		c.Acceptance = &tesselv1.Acceptance{ReportBy: timestamppb.New(time.UnixMilli(1000))}
+		return long(c, position)
+	}
+	for name, row := range map[string]struct {
+		c      *tesselv1.Commitment
+		doubts bool
+	}{
+		"restored":               {restored(accepted(after(plain, "release"), 7)), true},
+		"restored, deduplicated": {restored(accepted(after(deduplicated, "release", "doubt", "release"), 9)), true},
+		"no loss":                {accepted(after(plain, "release"), 7), false},
+		"chosen key":             {restored(accepted(after(keyed, "grant", "release"), 7)), false},
+		"harmless":               {restored(accepted(after(harmless, "release", "doubt", "release"), 9)), false},
+		"another release":        {restored(accepted(after(plain, "release"), 9)), false},
+		"another key":            {restored(accepted(after(plain, "release", "doubt", "fresh key", "release"), 7)), false},
+	} {
+		for _, state := range []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN, fulfilled, cancelled} {
+			for _, format := range []uint32{commitment.DoubtsFailedEchoes - 1, commitment.DoubtsFailedEchoes} {
+				report := &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: theRelease}, State: state}
+				want := row.doubts && state == cancelled && format == commitment.DoubtsFailedEchoes
+				assert.Equal(t, want, commitment.OnShownFailure(row.c, report, format) != nil, "%s, %v, format %d", name, state, format)
+
+				taken := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: commitment.FromOutside(id, report)}}
+				step := commitment.Step{Entry: new(tesselv1.Entry), Taken: taken, Format: format}
+				assert.Equal(t, want, step.Forbids(&commitment.Record{Commitment: row.c}, commitment.Doubt(id, "why")) == "", "%s, %v, format %d", name, state, format)
+			}
 		}
 	}
 }

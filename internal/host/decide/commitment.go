@@ -58,7 +58,9 @@ func (d *Draft) Report(c *tesselv1.Commitment, report *tesselv1.Report) {
 	}
 	change := commitment.OnReport(c, report, d.host)
 	if change.GetStrayReport() != nil { // The view lacks c if that is settled.
-		d.heedOvertaken(d.changeFrom(c, change), report.GetOutside())
+		shown := d.changeFrom(c, change)
+		d.take(commitment.OnShownFailure(shown, report.GetOutside(), d.host.Format()))
+		d.heedOvertaken(shown, report.GetOutside())
 		return
 	}
 	if change != nil && report.Failure != c.LastFailure {
