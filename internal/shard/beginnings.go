@@ -208,6 +208,19 @@ func SavedExpiry(tables Reader) (row *pb.ExpiryRow, err error) {
 	return row, err
 }
 
+// AfterWord is the first time that is after an operator's word. The one between is for a shard that lengthens the period itself.
+func AfterWord(keep *pb.KeepHistory) int64 { return keep.GetGivenUnixMs() + 2 }
+
+// NextWord is the earliest time for an operator's next word. The last one, or a change of a kind, may be dated by a clock that was ahead.
+func NextWord(tables Reader) (unixMS int64, err error) {
+	err = guard(func() {
+		v := viewOf(tables)
+		_, changed := v.lastChange()
+		unixMS = max(AfterWord(v.expiryRow().GetKeep()), changed)
+	})
+	return unixMS, err
+}
+
 // ExpiryHold says what of a shard's own may still need its old entries, or returns "".
 func ExpiryHold(tables Reader) (why string, err error) {
 	err = guard(func() {
@@ -216,7 +229,7 @@ func ExpiryHold(tables Reader) (why string, err error) {
 			why = "its commitments have yet to claim the keys of version 5 again"
 		} else if v.loss().GetOpen() {
 			why = "the record of a loss is open; see tessel loss show"
-		} else if changed := v.changedSince(v.expiryRow().GetKeep().GetGivenUnixMs()); changed != "" {
+		} else if changed, at := v.lastChange(); at > v.expiryRow().GetKeep().GetGivenUnixMs() {
 			why = fmt.Sprintf("the apply of %q has changed; once the right build runs, confirm the period again", changed)
 		}
 	})

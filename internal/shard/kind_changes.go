@@ -21,6 +21,12 @@ func (m *Machine) noteKindChanges(news *pb.KindChanges) *tesselv1.Refusal {
 	key := kindChangesTable.key().last(news.Kind)
 	known := read[pb.KindChanges](m.view, key)
 	if merged := kind.MergeChanges(known, news); merged != known {
+		// A change that is news comes after the operator's last word on expiry, whatever their clocks said.
+		for _, c := range merged.Changes {
+			if keep := m.expiry.GetKeep(); keep != nil && !slices.Contains(known.GetChanges(), c) {
+				c.UnixMs = max(c.UnixMs, AfterWord(keep))
+			}
+		}
 		m.write(key, merged)
 	}
 	return nil
@@ -32,15 +38,17 @@ func (v *view) kindChanges(h *head) *pb.KindChanges {
 	return read[pb.KindChanges](v, kindChangesTable.key().last(id.Kind))
 }
 
-// changedSince names a kind whose builds were found to differ after a time, or returns "".
-func (v *view) changedSince(unixMS int64) (name string) {
+// lastChange names the kind whose builds were last found to differ, and gives the time of that. It is 0 if none were.
+func (v *view) lastChange() (name string, unixMS int64) {
 	v.scanUnder(kindChangesTable.key(), func(key, value []byte) bool {
-		if slices.ContainsFunc(decode[pb.KindChanges](value).Changes, func(c *pb.KindChange) bool { return c.UnixMs > unixMS }) {
-			name = string(key)
+		for _, c := range decode[pb.KindChanges](value).Changes {
+			if c.UnixMs > unixMS {
+				name, unixMS = string(key), c.UnixMs
+			}
 		}
-		return name == ""
+		return true
 	})
-	return name
+	return name, unixMS
 }
 
 // forAnyBuild returns nil for a snapshot that a reader must not go on from, since that cannot tell.

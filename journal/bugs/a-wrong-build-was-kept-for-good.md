@@ -17,6 +17,9 @@ In a test, a build that added each number twice ran for 5 s and was rolled back.
 
 **Cost.** One more replay, of a subject whose snapshot is another build's and is about to go. No step pays, and no format changed.
 
+**Clocks decided the hold at first.** It compared the time of the difference with that of the confirmation. After one confirmation by clocks that were ahead no difference held anything, and one that such clocks had found could not be confirmed.
+A shard now dates a difference that is news to it after the last confirmation, and a confirmation after all that it has (`expiry.TestNoClockDecidesWhetherAChangedApplyWasAgreedTo`). A flag in the shard's row would have needed a field.
+
 **What stays.** A changed `apply` that runs for over an hour and that no snapshot shows: in journals too short for one, behind a new version's upgrade, or in TypeScript if every subject wakes first.
 That cannot be told from a build that is right, so the failure model has it. The digests would end it.
 

@@ -72,6 +72,52 @@ func TestAChangedApplyMakesNoBeginningUntilAnOperatorAgrees(t *testing.T) {
 	}
 }
 
+func TestNoClockDecidesWhetherAChangedApplyWasAgreedTo(t *testing.T) {
+	const ahead = 365 * 24 * time.Hour
+	for name, skew := range map[string]struct{ confirms, finds time.Duration }{
+		"the period was confirmed by clocks that were ahead": {confirms: ahead},
+		"the change was found by such clocks":                {finds: ahead},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSite(t, func(t *testing.T, s *site) {
+				// A site that runs passes over a jump of its clocks.
+				startAt := func(skew time.Duration, build uint64, apply func(*tally, int)) {
+					s.deploy(build, apply)
+					for _, clock := range s.clocks {
+						clock.Jump(skew)
+					}
+					time.Sleep(period / 4)
+				}
+				confirm := func() {
+					_, err := s.client.Admin().ConfirmExpiry(t.Context(), &tesselv1.ConfirmExpiryRequest{PeriodMs: uint64(period.Milliseconds())})
+					require.NoError(t, err)
+				}
+				s.segmentBytes = 1 << 20
+				s.found()
+				startAt(skew.confirms, 1, (*tally).add)
+				confirm()
+				startAt(0, 1, (*tally).add)
+				for n := range 300 {
+					s.send(named(0), order{Add: n})
+				}
+				startAt(skew.finds, 2, addTwice)
+				_, err := s.client.API().GetState(t.Context(), &tesselv1.GetStateRequest{Subject: named(0)})
+				require.NoError(t, err)
+				time.Sleep(period / 8)
+				startAt(time.Hour, 2, addTwice) // Hosts hold back for only ten minutes.
+				time.Sleep(period + period/2)
+				require.Contains(t, s.holds(), `the apply of "tally" has changed`)
+				s.requireNoneExpired()
+
+				startAt(2*time.Hour, 1, (*tally).add)
+				confirm()
+				s.awaitExpiry()
+				s.requireStates()
+			})
+		})
+	}
+}
+
 func TestAStateThatWasReadAheadCanBeRolledBack(t *testing.T) {
 	onSite(t, func(_ *testing.T, s *site) {
 		same := func(state tally) tally { return state }

@@ -30,8 +30,11 @@ func Standing(r *replica.Replica, m *pb.SiteMap, view *membership.View, now time
 			return nil, err
 		}
 	}
-	// The last word may have come by a clock that was ahead.
-	given := max(now.UnixMilli(), row.GetKeep().GetGivenUnixMs()+2)
+	earliest, err := r.State().NextWord()
+	if err != nil {
+		return nil, err
+	}
+	given := max(now.UnixMilli(), earliest)
 	return &pb.ExpiryStanding{Expiry: all, Offer: Confirmation(m, 0, time.UnixMilli(given)).GetKeepHistory()}, nil
 }
 

@@ -31,6 +31,9 @@ func (s *Shard) CountDueHistory(now shard.Now, periodMS uint64, into *tesselv1.S
 	return err
 }
 
+// NextWord is shard.NextWord.
+func (s *Shard) NextWord() (int64, error) { return read(s, shard.NextWord) }
+
 // ExpiryHold is shard.ExpiryHold.
 func (s *Shard) ExpiryHold() (string, error) { return read(s, shard.ExpiryHold) }
 
