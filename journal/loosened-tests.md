@@ -75,6 +75,35 @@ A model that wrote none of them checked these, by reading unless a run is named.
 | The tests of jobs on real processes | `awaitSaying` asks again after a command fails. | Looser for a failure that passes, and left. The command must still succeed, with the same text. |
 | The judge of the VDA 5050 fleet, and the console's tests | More sorts of job, an exact order, and an id that is found. | Stricter. |
 
+## Changes after 7efae560
+
+A model that wrote none of them read these. No limit of time or cost rose.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The end of a simulated day | It does not wait for a doubt that has no lookup. | As strict. That wait only warned when it ran out. Each demand that follows is the same, and a doubt that has a lookup must still be settled. |
+| Tests under the replay overlay, and days under the race detector | Pebble formats no stack for an iterator, and days have huge pages. | As strict. The detector sees the same accesses, and a leaked iterator is still reported, though not where it was opened. |
+| `TestABackupHasKeyUsesOnlyOnceTheUpgradeIsFinished` | It is gone. | Its rule was [given up on purpose](bugs/a-restore-forgets-whose-keys-a-home-awaits.md). What the rule was for is now tried with the released program. |
+| `TestAHomeWaitsAgainForAnImportThatAnAbandonmentMayHaveLost`, `TestAnOperatorSeesWhatWouldGoAndCanStopIt` | One more case, and one more assertion. | Stricter. The second also sleeps first, in fake time, so that there is a hold to clear. |
+| `TestAHomeRestoredFromBeforeTheFinishWaitsForTheKeysOfOneThatIsGone` | The old home first completes an import. | The first form never charged the invoice, and failed. Every test that loses that home now demands the charge. |
+| The stand-in servers of the client's tests | They tell an era. | As strict. No working server tells none, and one that does has two tests of its own. |
+| `TestARestoredSiteSavesWithOneFounderMissing`, and the known issues that were fixed | The wait and `knownbug.Expect` are gone. | Stricter. |
+| The rig of the vehicles' gateway, and that of expiry | More faults, and a build's number. | As strict. |
+
+Two checks that are kept outside the repository were adapted to version 7.
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| The scripts of earlier finds | They take the changelog's steps: founding, tokens, dates, addresses and windows. | As strict. The shared helper reads and changes no reply. |
+| The same | Four take version 6 for the last release, and not version 4. | Weaker as tests of their first bugs, which needed that version. Two others keep version 4, and stop the site to upgrade it. |
+| The same | Two forge a row on a build without the memtable's sum, one also damages the log's copy, and one deletes `origin`. | As strict. Each gets past a new guard, so that the old fault is still reached. |
+| The same | One waits until a server has nearly all its files, and not its first. | As strict about the whole log, which is what the first file had shown. The old moment is an option. |
+| The same | The command that runs them all tries a wrong one again, and goes by the last run. | Looser. It prints both verdicts, and a first one that is wrong must be explained. |
+| The judge of the record | Undated retries and lost keys fail a run, where they were notes. | Stricter. |
+| The same | It allows expired history, withdrawn cancels, `needs_date`, and repeats that an operator discards. | Wider, as the manual is. Each needs its period or its fault, and the first three have rules of their own. |
+| The same | It passes over any warning with " late". | Looser, since that also matches a report with no saved release. Reported. |
+| The same | A `WORKING` that waited for a tractor, and was not called pending, is only a note. | Looser. It is [a bug](bugs/a-report-that-still-waited-was-not-called-pending.md), which now has a test that is expected to fail. |
+
 ## Skips
 
 The comparison with PostgreSQL skipped without `micromamba`, which CI needs only if SeaweedFS is missing. In CI it now fails. The other skips are for a flag, a system that is not Linux, a file system without direct writes, or a known issue.
