@@ -138,7 +138,7 @@ func New(config Config) *Host {
 	}
 	h.guard = crashguard.New(h.Env, crashguard.Disk{MarkProbe: config.MarkTrial, MarkSuspect: config.MarkSuspect, DiedIn: config.DiedIn, Following: config.Replicas})
 	h.atHand, _ = config.Replicas.(AtHand)
-	h.standbys, h.loader = standby.New(h.Env, h.guard), load.New(h.Env)
+	h.standbys, h.loader = standby.New(h.Env, h.guard, h.overfull), load.New(h.Env)
 	for shard := range config.Shards {
 		h.runners = append(h.runners, newRunner(h, uint32(shard), config.Shards))
 	}

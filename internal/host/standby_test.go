@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -80,6 +81,26 @@ func TestASuccessorThatStoodByReplaysNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAHostThatKeepsUpStandsByAtAnyRate(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		var applied atomic.Int64
+		a := s.start("a")
+		b := s.standBy("b", scripted{applied: &applied}, new(replicas))
+		const others = 4000
+		commands, results := make([][]byte, others), slices.Repeat([]*pb.Result{{Verdict: pb.Verdict_FENCED}}, others)
+		for range 200 {
+			b.Follow(0, commands, results, nil)
+			a.save(box, script{Note: "n"})
+			pass(10 * time.Millisecond)
+		}
+		pass(time.Second)
+		s.fence(a, false)
+		applied.Store(0)
+		b.requireEvents(t, box, 200)
+		require.Zero(t, applied.Load())
+	})
 }
 
 func TestAStandbyThatIsBehindReplaysOnlyWhatItMissed(t *testing.T) {

@@ -85,3 +85,6 @@ const backlogWeight = 1 << 20
 
 // Backlogged reports whether many requests wait for their answers. It is cheap.
 func (h *Host) Backlogged() bool { return h.queued.Load() >= backlogWeight }
+
+// overfull reports whether about half as many wait as a gateway lets in at once. Short of its peak, a host has so many only for moments.
+func (h *Host) overfull() bool { return h.queued.Load() >= 3*backlogWeight }

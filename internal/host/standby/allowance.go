@@ -7,6 +7,8 @@ import "time"
 const (
 	// Following may take one part in followShare of one core, and save up followTimeBurst. Past that, the kind that took most pauses.
 	followShare, followTimeBurst = 3, time.Second
+	// Each step earns usualFollow more, which is little beside applying it. So a high rate alone pauses no kind.
+	usualFollow = 2 * time.Microsecond
 	// A step is charged longestFollow at most, so that a freeze does not count.
 	longestFollow = 20 * time.Millisecond
 	// Loads for standbys take one part in warmingShare of one core, or one in spareWarmingShare while cores are free, and save up warmingBurst.
@@ -62,7 +64,7 @@ func (f *follower) charge(k *followedKind, took time.Duration) {
 	}
 	took = min(took, longestFollow)
 	k.allowance.spent += took
-	if f.following -= took; f.following >= 0 {
+	if f.following += usualFollow - took; f.following >= 0 {
 		return
 	}
 	for _, other := range f.set.kinds {

@@ -23,8 +23,6 @@ import (
 const (
 	// followEvery lets commands gather, since a wake-up costs as much as following dozens.
 	followEvery = 10 * time.Millisecond
-	// Past followRate commands a second, after a burst of followBurst, the cores are better spent on callers, and none is followed.
-	followRate, followBurst = 100_000, 300_000
 	// maxFollowBytes bounds the commands that wait. At a start maxCatchUpBytes does, which holds the whole replay:
 	// the standbys that are being restored meanwhile lack just its end.
 	maxFollowBytes, maxCatchUpBytes = 64 << 20, 256 << 20
@@ -60,10 +58,10 @@ type follower struct {
 
 	mu sync.Mutex
 	// waiting has the commands that were accepted, by shard.
-	waiting                    [][]followed
-	bytes                      int
-	credit                     float64
-	creditedAt, catchesUpUntil time.Time
+	waiting        [][]followed
+	bytes          int
+	swamp          swamp
+	catchesUpUntil time.Time
 
 	// The rest belongs to the goroutine.
 	steps [fetchedAtOnce]followedStep
@@ -87,14 +85,11 @@ func (set *Set) Follow(shard uint32, commands [][]byte, results []*pb.Result, ha
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	// What is turned down is charged too, so that a lasting excess stops all following.
-	now := time.Now()
-	f.credit = max(min(f.credit+followRate*now.Sub(f.creditedAt).Seconds(), followBurst)-float64(len(commands)), -followRate/10)
-	room := maxFollowBytes
+	now, room := time.Now(), maxFollowBytes
 	if now.Before(f.catchesUpUntil) {
-		f.credit, room = followBurst, maxCatchUpBytes
+		room = maxCatchUpBytes
 	}
-	if f.creditedAt = now; f.credit < 0 || f.bytes > room {
+	if !f.swamp.admits(now, len(commands), set.overfull()) || f.bytes > room {
 		return
 	}
 	for i, command := range commands {
@@ -168,12 +163,12 @@ func (f *follower) followSome(t *Shard, commands []followed) []followed {
 		f.followStep(t, &steps[i])
 	}
 	if other != nil {
-		t.followOther(other)
+		f.followOther(t, other)
 	}
 	return commands
 }
 
-func (t *Shard) followOther(encoded []byte) {
+func (f *follower) followOther(t *Shard, encoded []byte) {
 	var command pb.Command
 	if command.UnmarshalVTUnsafe(encoded) != nil {
 		return
@@ -182,6 +177,10 @@ func (t *Shard) followOther(encoded []byte) {
 		t.followSnapshot(save)
 	} else if retire := command.GetRetire(); retire != nil && !retire.DryRun {
 		t.forgetRetired(retire.Subject)
+	} else if command.GetFence() != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.swamp.fencedAt = time.Now()
 	}
 }
 

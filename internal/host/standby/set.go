@@ -36,6 +36,8 @@ type Set struct {
 	guard  *crashguard.Guard
 	shards []*Shard
 	kinds  map[string]*followedKind
+	// overfull reports whether more requests wait on the host than do short of its peak.
+	overfull func() bool
 	// follower is nil until Start.
 	follower *follower
 	// bytes is the weight of all.
@@ -70,8 +72,8 @@ type Shard struct {
 }
 
 // New returns a set with no shards.
-func New(host *base.Env, guard *crashguard.Guard) *Set {
-	set := &Set{Env: host, guard: guard, kinds: map[string]*followedKind{}}
+func New(host *base.Env, guard *crashguard.Guard, overfull func() bool) *Set {
+	set := &Set{Env: host, guard: guard, overfull: overfull, kinds: map[string]*followedKind{}}
 	for name, k := range host.Kinds {
 		set.kinds[name] = &followedKind{Kind: k}
 	}
@@ -89,7 +91,7 @@ func (set *Set) Add(guard *crashguard.Shard, awake Awake) *Shard {
 func (set *Set) Start(replicas Replicas, files *warmfile.Folder) {
 	set.follower = &follower{
 		set: set, replicas: replicas, mark: set.guard.Standbys, due: syncx.NewBell(), waiting: make([][]followed, len(set.shards)),
-		credit: followBurst, following: followTimeBurst, creditedAt: time.Now(),
+		following: followTimeBurst,
 	}
 	set.Goroutines.Go(func() { set.follower.run(set.Ctx, files) })
 }

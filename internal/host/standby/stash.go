@@ -28,7 +28,7 @@ const (
 	stashBytes, stashEvery = 8 << 20, time.Second
 	// recallFor bounds the restoring of standbys at a start, since commands wait meanwhile.
 	recallFor = 4 * time.Second
-	// For catchUpFor from then, commands are followed at any rate: the replicas are replaying their logs.
+	// For catchUpFor from then, more commands may wait, and no kind is charged: the replicas are replaying their logs.
 	catchUpFor = 5 * time.Second
 )
 
