@@ -103,7 +103,7 @@ func (c *Client) takeQueued(l *link, w *batcher, now time.Time) {
 			}
 		}
 		if surplus.Len() == 0 {
-			delete(l.windows.surplus, to)
+			l.windows.endSurplus(to)
 		} else if l.windows.hasRoom(to) {
 			l.ready.Ring()
 		}

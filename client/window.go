@@ -16,8 +16,11 @@ const subjectWindow = 1024
 const leastWindow = 8
 
 const (
-	// ownQueueTicks is how much longer than others a subject's attempts may take, on average, while its window widens.
-	ownQueueTicks = 0.5
+	// A subject's window widens while its attempts take under ownQueueTicks and ownQueueShare longer than others.
+	// Those that waited for room go just after a round of their shard, and so wait for longer than most.
+	ownQueueTicks, ownQueueShare = 0.5, 0.5
+	// mostLost is what one slow answer costs a window, so that one slow round does not close it.
+	mostLost = 0.25
 	// usualTicks follows about so many attempts, and fades over so many of backlogs.
 	usualAttempts, fadeAttempts = 64, 1024
 )
@@ -84,7 +87,7 @@ func (w *windows) discount(k *call, ticks int) bool {
 		w.usualTicks -= sooner / usualAttempts
 	} else {
 		w.usualTicks -= w.usualTicks / fadeAttempts
-		if own.earned += min(sooner+ownQueueTicks, 1); !waits {
+		if own.earned += min(max(sooner+ownQueueTicks+ownQueueShare*w.usualTicks, -mostLost), 1); !waits {
 			own.earned = min(own.earned, float32(own.open))
 		}
 		own.earned = min(max(own.earned, 0), subjectWindow)
@@ -92,12 +95,20 @@ func (w *windows) discount(k *call, ticks int) bool {
 	if own.open--; own.open == leastWindow-1 {
 		w.backlogs--
 	}
-	if own.open > 0 {
+	// A server often answers all of a subject's attempts at once, and that must not undo what they earned.
+	if own.open > 0 || waits {
 		w.of[k.to.hash] = own
 	} else {
 		delete(w.of, k.to.hash)
 	}
 	return waits
+}
+
+// endSurplus forgets a subject's queue, which is empty.
+func (w *windows) endSurplus(to subject.Hash) {
+	if delete(w.surplus, to); w.of[to].open == 0 {
+		delete(w.of, to)
+	}
 }
 
 // queues yields each of the link's queues of calls that have not been sent.
