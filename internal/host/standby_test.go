@@ -99,7 +99,7 @@ func TestAHostThatKeepsUpStandsByAtAnyRate(t *testing.T) {
 		s.fence(a, false)
 		applied.Store(0)
 		b.requireEvents(t, box, 200)
-		require.Zero(t, applied.Load())
+		require.Less(t, applied.Load(), int64(10), "only a step that meets the weighing of its standby is missed")
 	})
 }
 

@@ -87,4 +87,7 @@ const backlogWeight = 1 << 20
 func (h *Host) Backlogged() bool { return h.queued.Load() >= backlogWeight }
 
 // overfull reports whether about half as many wait as a gateway lets in at once. Short of its peak, a host has so many only for moments.
-func (h *Host) overfull() bool { return h.queued.Load() >= 3*backlogWeight }
+// A commitment that is settling has been answered, but has most of its work ahead.
+func (h *Host) overfull() bool {
+	return h.queued.Load()+3*requestWeight*h.Settling() >= 3*backlogWeight
+}
