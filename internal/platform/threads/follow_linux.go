@@ -65,8 +65,10 @@ func restorer() func() {
 
 // awaitQuiet reports false if ctx ended first.
 func awaitQuiet(ctx context.Context, stay time.Duration, most int, restore func()) bool {
+	var hurriedAt time.Time
 	for lately := startMeter(); ; {
 		if hurried.Swap(0) == 1 {
+			hurriedAt = time.Now()
 			syncx.Sleep(ctx, hurryFor)
 		}
 		used := startMeter()
@@ -77,7 +79,7 @@ func awaitQuiet(ctx context.Context, stay time.Duration, most int, restore func(
 			return true
 		}
 		if time.Since(lately.began) >= spareStay {
-			if most >= leastCores && lately.cores() >= takeAbove*float64(most) && maySpare(most) {
+			if most >= leastCores && time.Since(hurriedAt) >= spareRest && lately.cores() >= takeAbove*float64(most) && maySpare(most) {
 				useSpares(ctx, most, restore)
 			}
 			lately = startMeter()

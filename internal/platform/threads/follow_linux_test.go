@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -83,6 +84,18 @@ func TestSpareThreadsGoWithTheLoadAndNeverCountAsCores(t *testing.T) {
 	})
 	require.Equal(t, allowed, runtime.GOMAXPROCS(0))
 	require.Equal(t, allowed, Most())
+}
+
+func TestSpareThreadsGoAtAHurryWhateverTheLoad(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(allowed))
+	defer hurried.Store(0)
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		Hurry()
+		useSpares(t.Context(), allowed, func() { runtime.GOMAXPROCS(allowed) })
+		require.Equal(t, spareLook, time.Since(began))
+		require.Equal(t, allowed, runtime.GOMAXPROCS(0))
+	})
 }
 
 func TestAChosenNumberOfThreadsGetsNoSpares(t *testing.T) {

@@ -19,6 +19,8 @@ const (
 	// A process takes them once it has used takeAbove of its cores for spareStay, and gives them up after such a time under dropBelow.
 	takeAbove, dropBelow = 0.65, 0.5
 	spareStay            = 250 * time.Millisecond
+	// Spares slow a failover, so they go within spareLook of a Hurry, and stay away for spareRest. See journal/a-failover-at-the-peak.md.
+	spareLook, spareRest = 10 * time.Millisecond, 10 * time.Second
 )
 
 // meter tells how many cores the process has used.
@@ -36,14 +38,19 @@ func maySpare(most int) bool {
 	return most == runtime.NumCPU() && runtime.GOMAXPROCS(0) == most && os.Getenv("GOMAXPROCS") == ""
 }
 
-// useSpares returns once the load has fallen, ctx has ended, or the program has changed GOMAXPROCS itself.
+// useSpares returns once the load has fallen, Hurry was called, ctx has ended, or the program has changed GOMAXPROCS itself.
 func useSpares(ctx context.Context, most int, restore func()) {
 	usual.Store(int64(most))
 	defer usual.Store(0)
 	runtime.GOMAXPROCS(most + spareProcs)
-	for busy := true; busy && runtime.GOMAXPROCS(0) == most+spareProcs; {
-		used := startMeter()
-		busy = syncx.Sleep(ctx, spareStay) && used.cores() >= dropBelow*float64(most)
+	for used := startMeter(); syncx.Sleep(ctx, spareLook) && hurried.Load() == 0; {
+		if time.Since(used.began) < spareStay {
+			continue
+		}
+		if used.cores() < dropBelow*float64(most) || runtime.GOMAXPROCS(0) != most+spareProcs {
+			break
+		}
+		used = startMeter()
 	}
 	if runtime.GOMAXPROCS(0) == most+spareProcs {
 		restore()

@@ -1,4 +1,4 @@
-// Package threads keeps a quiet process on one thread, and gives a busy one all that it may use, and two spares while its cores are nearly full.
+// Package threads keeps a quiet process on one thread, and gives a busy one all that it may use, and two spares while its cores are nearly full and its site is calm.
 //
 // Whenever a goroutine becomes ready, Go wakes a spare thread to look for work. A server that gets a
 // few hundred events a second spends more on that than on the events. With GOMAXPROCS at 1 it would not, but
