@@ -54,6 +54,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 - [Leaders at the peak](leaders-at-the-peak.md): why they moved with no fault.
 - [A quicker detector](a-quicker-detector.md): when 15 ms of silence is enough.
 - [A takeover's accidents](a-takeovers-accidents.md): what filled the cores, what waited for others, and the barrier.
+- [A failover at the peak](a-failover-at-the-peak.md): standbys at any rate, busy subjects' windows, and spare threads.
 - [A failover soon after another](a-failover-after-another.md): what the detector should forget, heirs, and resent requests in one instalment.
 - [Where the time goes](where-the-time-goes.md): a terminal's peak and failovers, beside their limits.
 - [Server rooms](rooms.md): losing a whole room, and no step.
