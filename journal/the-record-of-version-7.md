@@ -77,7 +77,40 @@ This one was of "Say in the architecture what a busy shard does", which had seal
 
 After that fix, 13 more runs had one failure. A backup was cut while a tractor was docked, and the rig's operator did not undock it again after the restore, so its on-board work waited.
 
+## A third record
+
+The rig was adapted again, and now also has questions, stops, labels, due times and expiry. The runs followed the main branch to shortly after "List open commitments however many later entries have expired", on cores that were starved throughout.
+
+| Runs | Requests | Entries | Commitments | Questions | Stops | Reads | Faults | Finds |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 71 | 731,244 | 1,392,158 | 268,247 | 72,592 | 7,155 | 831,953 | 2,065 | 3 |
+
+49 passed as they ran. No run lost a confirmed step or repeated an action outside the promises' limits, and no question ended twice.
+
+| Find | Outcome |
+| --- | --- |
+| **A wrong answer.** A listing of all states [left out open commitments](bugs/a-listing-left-out-open-work-whose-opening-had-expired.md) whose openings had expired. | Fixed |
+| **A subject that stopped for good.** A report on [a rejected step's commitment](bugs/a-rejected-steps-commitment-was-called-expired.md) could not be taken once the entry at its position had expired. | Fixed |
+| A `WORKING` that still waited [was not called pending](bugs/a-report-that-still-waited-was-not-called-pending.md). | Open, and a known issue. The checker now only notes that case. |
+
+| What is new | How it is judged |
+| --- | --- |
+| Questions | They are answered at once or later, refused, withdrawn, parked and discarded, among tractors and subjects that retire. Each handler records what it heard, and each reply is unique to its step. A question must end once, and a reply must reach one handler. |
+| Stops | A fifth of the long work that is not repeated ends only when it is stopped, and the crane fails three stops in ten. So a stop that is not sent, or not sent again, leaves work at the end. |
+| Labels and due times | Each description and listing must match the journal, and a listing must have each subject that matched throughout. |
+| Expiry | 13 runs had a period of 25 s. A scribe copies each journal first, and every other rule judges that copy. No entry may go early or come back, and each beginning must be the sum of its entries. |
+
+Each new rule noticed a fault that was forged for it. The 22 runs that did not pass:
+
+| Runs | Why |
+| --- | --- |
+| 3 | The finds. |
+| 10 | The checker lacked a case that the manual states: a withdrawn cancel, after which no overdue handler runs either; a report on a call that started offline, or its repeat from an old disk; a discarded return; the Go client's refusal of an undated id; and a step that is rejected after an abandonment, whose commitments are not listed. |
+| 5 | The rig's operator did not follow the manual. It gave a lookup no date after a loss, retried a possible repeat unread, started two servers on folders that were known for copies, and twice did not abandon again after a kill of the sole survivor. |
+| 3 | The rig misread a beginning's encoding, and expected a retired subject's labels to outlast its entries. |
+| 1 | In a calm upgrade, a server was suspected 40 ms after its `SIGTERM`, and 7 calls fell in doubt. Six servers shared two cores at a load of 90, and their logs have 28 suspicions. Two of those came with a `SIGTERM`, which is more than chance: a stop's burst of work may silence a starved server. Two later calm upgrades passed. |
+
 ## Not tried
 
-Unflushed writes that a power cut loses, which only the seeded days have; wrong clocks; clones; revocations and lesser roles; TypeScript; discarded messages; expiry; and loads high enough to pack proposals.
-The checker's own test, which forges a fault for each rule, has no forgeries for the new rules.
+Unflushed writes that a power cut loses, which only the seeded days have; wrong clocks; clones; revocations and lesser roles; TypeScript; `message discard`; named key homes; and loads high enough to pack proposals.
+The third record also lacks restores from continuous backups, a spoiled end of the log and the ruling `not-started`, which the first had, and expiry together with a restore or an upgrade. After a loss it judges only that a question ends once, and no stop or label.
