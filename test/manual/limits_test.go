@@ -131,7 +131,7 @@ var limitSources = map[string]string{
 	"Timers that a replica holds in memory":                                                 "shard.mostCachedTimers shard.mostCachedTimerBytes",
 	"Claims of chosen keys on their way to one shard":                                       "shard/replica.claimBatchesAtOnce shard/replica.mostClaimsInBatch",
 	"Standbys of subjects that run elsewhere":                                               "host.defaultIdle",
-	"Commands that a server follows for its standbys":                                       "host/standby.followRate host/standby.followBurst",
+	"Commands that a server follows for its standbys":                                       "host/standby.swampedRate host/standby.swampedBurst",
 	"Those that wait to be followed":                                                        "host/standby.maxFollowBytes host/standby.maxCatchUpBytes host/standby.catchUpFor",
 	"States that a server writes down for its next start":                                   "host/standby.stashedStateBytes host/standby.stashBytes host/warmfile.keptBytes host/standby.recallFor",
 	"A decoder that hangs on a standby":                                                     "host/crashguard.HungAfter",
