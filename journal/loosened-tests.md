@@ -88,6 +88,7 @@ A model that wrote none of them read these. No limit of time or cost rose.
 | `TestAHomeRestoredFromBeforeTheFinishWaitsForTheKeysOfOneThatIsGone` | The old home first completes an import. | The first form never charged the invoice, and failed. Every test that loses that home now demands the charge. |
 | The stand-in servers of the client's tests | They tell an era. | As strict. No working server tells none, and one that does has two tests of its own. |
 | `TestARestoredSiteSavesWithOneFounderMissing`, and the known issues that were fixed | The wait and `knownbug.Expect` are gone. | Stricter. |
+| `TestAHostThatKeepsUpStandsByAtAnyRate` | It was new, and went from no replayed step to under 10 of 200. | Looser than its first form, and left. By the old rule's numbers, following would stop halfway through. |
 | The rig of the vehicles' gateway, and that of expiry | More faults, and a build's number. | As strict. |
 
 Two checks that are kept outside the repository were adapted to version 7.
@@ -101,7 +102,7 @@ Two checks that are kept outside the repository were adapted to version 7.
 | The same | The command that runs them all tries a wrong one again, and goes by the last run. | Looser. It prints both verdicts, and a first one that is wrong must be explained. |
 | The judge of the record | Undated retries and lost keys fail a run, where they were notes. | Stricter. |
 | The same | It allows expired history, withdrawn cancels, `needs_date`, and repeats that an operator discards. | Wider, as the manual is. Each needs its period or its fault, and the first three have rules of their own. |
-| The same | It passes over any warning with " late". | Looser, since that also matches a report with no saved release. Reported. |
+| The same | It passed over any warning with " late". | Looser, since that also matched a report with no saved release. It now names the warning of late subjects. |
 | The same | A `WORKING` that waited for a tractor, and was not called pending, is only a note. | Looser. It is [a bug](bugs/a-report-that-still-waited-was-not-called-pending.md), which now has a test that is expected to fail. |
 
 ## Skips
