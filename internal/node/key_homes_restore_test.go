@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
@@ -263,4 +264,70 @@ func TestAHomeWhoseBackupCannotTellOfTheOldOneRepeatsNoKeyThatIsImported(t *test
 		time.Sleep(10 * time.Second)
 		require.EqualValues(t, 2, b.charges.Load(), "only the second key is new")
 	})
+}
+
+func TestAHomeWaitsForASiteThatForgotWhenItLastBeganAndWhoseClockIsBehind(t *testing.T) {
+	t.Parallel()
+	restore := func(_ *testing.T, north *nodetest.Site, file []byte) { north.Restore(file) }
+	goOnFromTheAbsent := func(t *testing.T, north *nodetest.Site, _ []byte) {
+		north.Kill(north.Servers()...)
+		north.Start("north3")
+		awaitProblem(north, "no leader")
+		time.Sleep(5 * time.Second)
+		_, err := abandon(t, north, true, "north1", "north2")
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+	}
+	for name, run := range map[string]struct {
+		forget func(*testing.T, *nodetest.Site, []byte)
+		cut    bool
+	}{"restored in a cut": {restore, true}, "restored with a link": {restore, false}, "after an abandonment": {goOnFromTheAbsent, true}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b, homes := newBilling(), map[string]string{"north": "north", "south": "north"}
+				sites, _ := b.inTwoSites(t, homes)
+				north, south := sites["north"], sites["south"]
+				north.AwaitHealth()
+				file := north.Backup()
+
+				// North begins again by clocks that are ahead, unknown to its backup and its third server.
+				rightClocks := north.Adjust
+				north.Adjust = withClocksOff(rightClocks, time.Hour)
+				north.Kill(north.Servers()...)
+				north.Start("north1", "north2", "north-worker")
+				time.Sleep(3 * time.Second)
+				moveHome(sites, homes, "south")
+				require.NoError(t, completeImport(t, south, "north"))
+
+				southern := south.Servers()
+				if run.cut {
+					south.Kill(southern...)
+					homes["north"] = tessel.EachSite
+				}
+				north.Adjust = rightClocks
+				run.forget(t, north, file)
+				north.Start("north-worker")
+				north.AllowUndated()
+				north.CloseLoss()
+				if !run.cut {
+					b.billIn(t, south, "first")
+					require.EqualValues(t, 1, b.charges.Swap(0), "the home waits for a site that has run nothing")
+					moveHome(sites, homes, tessel.EachSite)
+				}
+				b.billIn(t, north, invoice)
+				require.EqualValues(t, 1, b.charges.Load())
+
+				if run.cut {
+					south.Start(southern...)
+					time.Sleep(20 * time.Second)
+				}
+				moveHome(sites, homes, "south")
+				b.billIn(t, south, invoice)
+				b.billIn(t, south, "second")
+				require.EqualValues(t, 1, b.charges.Load(), "the home ran a key that north had used meanwhile")
+				require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
+				require.EqualValues(t, 2, b.charges.Load(), "only the second key is new")
+			})
+		})
+	}
 }

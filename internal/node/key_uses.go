@@ -26,11 +26,13 @@ import (
 // keyUsesFile is apart from keyHomesFile, which an operator deletes when a site is gone.
 const keyUsesFile = "key-uses"
 
-// keyUser is a site, and the place of an action or system.
+// keyUser is a site, as in pb.KeyUse, and the place of an action or system.
 type keyUser struct {
-	site  string
+	name  string
 	place uint64
 }
+
+func (user keyUser) site() string { return pb.SiteOfUser(user.name) }
 
 func placeOf(name string) uint64 { return kind.System{Name: name}.Place() }
 
@@ -135,7 +137,7 @@ func (u *keyUses) hear(view *membership.View, self string, guests []*lifetime) {
 	}
 	for _, guest := range guests {
 		for use := range guest.roster.View().KeyUses() {
-			if use.Site == guest.cfg.Site {
+			if pb.SiteOfUser(use.Site) == guest.cfg.Site {
 				u.takeBegun(use)
 			}
 		}
@@ -156,19 +158,30 @@ func (u *keyUses) noteUsers(view *membership.View, rules *pb.KeyRules, own strin
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	upgraded := site != nil && site.Active() < version.Current
-	for _, place := range placesPerformed(view) {
-		if user := (keyUser{own, place}); !barred[place] || upgraded && u.known[user].begun == 0 {
-			running[user] = true
+	if site != nil {
+		name, upgraded := pb.OwnUser(own, site.SiteId, u.abandonments), site.Active() < version.Current
+		for _, place := range placesPerformed(view) {
+			if !barred[place] || upgraded && !u.hasBegun(own, place) {
+				running[keyUser{name, place}] = true
+			}
 		}
 	}
 	for user := range running {
 		if use := u.known[user]; !u.running[user] {
-			// The time keeps it rising in a site that has lost its files.
+			// The time keeps it rising in a server that has missed the last beginning.
 			u.known[user] = keyUse{max(use.begun+1, nowMS), use.imported}
 		}
 	}
 	u.running = running
+}
+
+func (u *keyUses) hasBegun(site string, place uint64) bool {
+	for user := range u.known {
+		if user.place == place && user.site() == site {
+			return true
+		}
+	}
+	return false
 }
 
 func placesPerformed(view *membership.View) (places []uint64) {
@@ -193,8 +206,8 @@ func (u *keyUses) unimported(homes map[string]string, own string, stopped func(s
 		var sites []string
 		place := placeOf(name)
 		for user, use := range u.known {
-			if home == own && pb.IsUseOf(user.place, place) && user.site != own && !u.isImported(use) {
-				sites, u.awaited[user] = append(sites, user.site), stopped(user.site, name)
+			if home == own && pb.IsUseOf(user.place, place) && user.site() != own && !u.isImported(use) {
+				sites, u.awaited[user] = append(sites, user.site()), stopped(user.site(), name)
 			}
 		}
 		if slices.Sort(sites); len(sites) > 0 {
@@ -209,7 +222,7 @@ func (u *keyUses) list() (uses []*pb.KeyUse) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for user, use := range u.known {
-		uses = append(uses, &pb.KeyUse{Site: user.site, Place: user.place, Begun: use.begun, Imported: use.imported})
+		uses = append(uses, &pb.KeyUse{Site: user.name, Place: user.place, Begun: use.begun, Imported: use.imported})
 	}
 	slices.SortFunc(uses, func(a, b *pb.KeyUse) int { return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Place, b.Place)) })
 	return uses
@@ -221,7 +234,7 @@ func (u *keyUses) complete(from string) error {
 	defer u.mu.Unlock()
 	var ended []keyUser
 	for user, stopped := range u.awaited {
-		if user.site != from {
+		if user.site() != from {
 			continue
 		}
 		if !stopped {
@@ -234,7 +247,7 @@ func (u *keyUses) complete(from string) error {
 		u.known[user] = keyUse{begun, u.abandonments.ImportMark(begun)}
 	}
 	for user, use := range u.known {
-		if user.site == from && u.isImported(use) {
+		if user.site() == from && u.isImported(use) {
 			return nil
 		}
 	}

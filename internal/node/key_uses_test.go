@@ -21,7 +21,7 @@ func TestAServerTakesAnImportOnlyOnceItHasStoredTheAbandonmentsBeforeIt(t *testi
 			uses.hear(&membership.View{Heard: heard}, "self", nil)
 		}
 		require.Len(t, uses.known, 1)
-		return uses.isImported(uses.known[keyUser{site: "north"}])
+		return uses.isImported(uses.known[keyUser{name: "north"}])
 	}
 	unstored := map[string]membership.Member{"self": {Presence: &pb.Presence{}}, "other": other}
 	require.True(t, importedAfter(unstored, map[string]membership.Member{"self": {Presence: &pb.Presence{Abandonments: earlier}}, "other": other}))

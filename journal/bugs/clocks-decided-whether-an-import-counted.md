@@ -1,6 +1,6 @@
 # Clocks decided whether an import counted
 
-A new key home [waits](a-key-ran-again-at-its-new-home.md) while another site's `begun` is above `imported`. `begun` is a time, so that it rises in a site that has lost its files. Two places compared it with another site's clock.
+A new key home [waits](a-key-ran-again-at-its-new-home.md) while another site's `begun` is above `imported`. `begun` is a time, so that it rises in a site that has lost its files. Two places compared it with another site's clock, and one with the site's own.
 
 ## After an abandonment
 
@@ -32,6 +32,18 @@ Both then said `each`, and north charged an invoice. North's new `begun` was bel
 | South adds one, with no clock | North's next number may still be no higher. Not built. |
 | South's note is a row of its own, under the inverted place | Chosen. Each number rises in one site alone, and the home waits for both. It costs one more row for each home that a site has accepted. |
 
-## What is left
+## In a site that forgot its number
 
-A site that is restored from before it last began has only its own clock to get above that. It matters if the site also runs keys unknown to the home: it is cut off, and is given `each`. The failure model has that row.
+**The bug.** North began to run keys by clocks that were an hour ahead, and south became the home and imported. North was restored from before that, with its clocks put right, was given `each`, and charged an invoice.
+Its new `begun` was below the import, so south charged it again. I had put this in the failure model, and thought that it took a restore and a cut. It needs no cut, and the survivor of an abandonment does the same.
+`node.TestAHomeWaitsForASiteThatForgotWhenItLastBeganAndWhoseClockIsBehind` shows all three.
+
+| Option | Outcome |
+| --- | --- |
+| The home waits when a site tells of a lower number than it holds | A clock that is behind the backup's number only adds one, so the two may be equal. Not built. |
+| The site hears the home's number, and goes above it | It cannot tell an equal number from its own, and the home may run a key before the answer. Not built. |
+| Add the era to the number | Eras go by clocks too. Not built. |
+| The home waits after each restore of another site | It must remember the id, and it stops for a site that has run nothing. Not built. |
+| A site notes its use under a name that has its id and its last abandonment | Chosen. After either loss it has a new row, of which nothing is imported, whatever its number. No field. |
+
+It costs up to 17 bytes in each such row, and one more row for each action and system that a site runs after a restore or an abandonment. No row is ever dropped.

@@ -115,7 +115,8 @@ func (x *KeyRules) GetUses() []*KeyUse {
 // KeyUse says that a site may have run chosen keys of one action or system. Of two about the same, each number's greater value counts.
 type KeyUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// Its name. If the site noted the use itself, a slash follows, and in hex its id XOR the time of its last abandonment.
+	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	// The hash of KIND/ACTION, or the place of the system. Its bits are inverted if this server's site noted the use, on accepting the other as the home.
 	Place uint64 `protobuf:"fixed64,2,opt,name=place,proto3" json:"place,omitempty"`
 	// It rises each time that the site may begin to run them.

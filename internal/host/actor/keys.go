@@ -118,8 +118,8 @@ func whyUsedElsewhere(rules *pb.KeyRules, names []string, home string) string {
 	for _, name := range names {
 		place := kind.System{Name: name}.Place()
 		for _, use := range rules.Uses {
-			if pb.IsUseOf(use.Place, place) && use.Site != home {
-				return fmt.Sprintf("%s may have used the keys of %s; once a server or worker names this site as their home, list those, and run tessel keys import FILE --from-site %[1]s --complete", use.Site, name)
+			if site := pb.SiteOfUser(use.Site); pb.IsUseOf(use.Place, place) && site != home {
+				return fmt.Sprintf("%s may have used the keys of %s; once a server or worker names this site as their home, list those, and run tessel keys import FILE --from-site %[1]s --complete", site, name)
 			}
 		}
 	}
