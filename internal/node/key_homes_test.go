@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -497,5 +498,33 @@ func TestANewHomeWaitsForTheKeysOfOneThatIsGone(t *testing.T) {
 		require.EqualValues(t, 1, b.charges.Load(), "the new home ran a key before it had the old one's")
 		require.NoError(t, completeImport(t, south, "north", "north/k/"+invoice))
 		require.EqualValues(t, 2, b.charges.Load())
+	})
+}
+
+func TestAHomeThatAloneHeardAServerWhoseClockWasAheadStillNoticesThatItsSiteBeganAgain(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the home ran a key that north had used meanwhile")
+	synctest.Test(t, func(t *testing.T) {
+		b, homes := newBilling(), map[string]string{"north": tessel.EachSite, "south": tessel.EachSite}
+		sites, _ := b.inTwoSites(t, homes)
+		north, south := sites["north"], sites["south"]
+		north.Kill("north3")
+		north.Net.CutBoth("north3", "north1")
+		north.Net.CutBoth("north3", "north2")
+		rightClocks := north.Adjust
+		north.Adjust = withClocksOff(rightClocks, time.Hour)
+		north.Start("north3")
+		north.Adjust = rightClocks
+		time.Sleep(3 * time.Second)
+		moveHome(sites, homes, "south")
+		require.NoError(t, completeImport(t, south, "north"))
+		north.Kill("north3")
+
+		moveHome(sites, homes, tessel.EachSite)
+		b.billIn(t, north, invoice)
+		require.EqualValues(t, 1, b.charges.Load())
+		moveHome(sites, homes, "south")
+		b.billIn(t, south, invoice)
+		require.EqualValues(t, 1, b.charges.Load(), "the home ran a key that north had used meanwhile")
 	})
 }

@@ -47,3 +47,17 @@ Its new `begun` was below the import, so south charged it again. I had put this 
 | A site notes its use under a name that has its id and its last abandonment | Chosen. After either loss it has a new row, of which nothing is imported, whatever its number. No field. |
 
 It costs up to 17 bytes in each such row, and one more row for each action and system that a site runs after a restore or an abandonment. No row is ever dropped.
+
+## What is left
+
+A site's servers share one number, and take the greatest. One whose clock is ahead starts while it is cut off from the others, and only the new home hears its number, which is then imported.
+While it stays away, the rest are given `each`, and begin again with a lower number. The home, when it is that again, does not wait.
+`node.TestAHomeThatAloneHeardAServerWhoseClockWasAheadStillNoticesThatItsSiteBeganAgain` shows it, and is expected to fail.
+
+| Option | Outcome |
+| --- | --- |
+| A row for each server | Built, and that test and the other key homes' passed. But every server announces all rows, and none is dropped. For six sites with 20 actions, 5 KB become 30 KB with six servers each, and 151 KB with 30. At about 200 names in each site's life they pass the 1 MiB over which a server can announce nothing. Taken out. |
+| The same, only where a server knows of a named home | Small, but it misses servers that were away for as long as there was a home. Not built. |
+| The home tells the site which number it holds | The site may not hear it before it begins again, nor the home the answer before it runs a key. Not built. |
+| No clock, only a count | The lone server and the rest then reach the same number, with every clock right. Not built. |
+| Beginnings go through a log | One order, and one row. But a site runs keys while any shard has a leader, so it needs a design and a format. Not built. |
