@@ -79,3 +79,16 @@ In the 100 ms before the faults of 209, 289 and 639 ms, requests already waited 
 
 Each of 20 keeps 0.47 or 0.82 of what each of three does, so that question is still open. With 24 shards, 20 had kept 277,000 with a p99 of 4 s.
 At the peak the servers were 9 to 34% idle, so the work is now even. They logged 20 fences or verdicts of slowness in that run, and those are the first suspect for the tail.
+
+## A second visit
+
+### Questions
+
+One machine is never calm, and its servers share their cores and one disk. So it cannot say:
+
+1. How many needless failovers does a calm, busy site have in an hour with [the quicker detector](a-quicker-detector.md), beside version 6? The aim is two at most.
+2. On the same 20 machines, how do versions 6 and 7 differ when a server, a rack or all fail, and at the peak?
+3. What do bystanders wait in the long journal, which has never run apart?
+
+The first takes three sites of 20 machines of 2 cores, as its earlier count had, each with one of 4 for its callers, for 30 minutes: two of version 7 and one of version 6.
+The others take 20 machines of 4 cores and two of 8, for about 20 minutes.
