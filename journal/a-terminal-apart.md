@@ -92,3 +92,5 @@ One machine is never calm, and its servers share their cores and one disk. So it
 
 The first takes three sites of 20 machines of 2 cores, as its earlier count had, each with one of 4 for its callers, for 30 minutes: two of version 7 and one of version 6.
 The others take 20 machines of 4 cores and two of 8, for about 20 minutes.
+
+Four minutes in, version 7 had six times version 6's needless failovers. So a fourth such site asks, for a few minutes: is that because it forgets the gaps that follow a suspicion?
