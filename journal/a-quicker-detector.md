@@ -26,7 +26,7 @@ The stalls are of whole machines, so one link's say what to expect of all. A new
 
 Gaps in the second after a suspicion or a return do not count, or one failure would slow the next for ten minutes. A false alarm always counts.
 
-The counts above leave out the faults that met [a longer patience for full cores](leaders-at-the-peak.md), which those builds had. An hour's count of false alarms is still to be made.
+The counts above leave out the faults that met [a longer patience for full cores](leaders-at-the-peak.md), which those builds had. [An hour on stalling machines](a-terminal-apart.md#needless-failovers) had 175 needless failovers, and no suspicion under 25 ms.
 
 ## With everything else
 
