@@ -6,6 +6,7 @@ package archiver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -147,7 +148,8 @@ func (a *Archiver) judge(info segment.Info, err error) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch was := a.bad[info]; {
-	case a.needless(info):
+	// A server that has given up a shard cannot tell a lost object from one that has expired. The leader's listing finds the first.
+	case a.needless(info), errors.Is(err, archive.ErrMissing) && a.surveys[info.Shard].Load() == nil:
 		delete(a.bad, info)
 	case err == nil && was != nil:
 		a.Log.Info("an object in the archive is sound again", "object", a.Name(info))
