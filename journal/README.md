@@ -191,6 +191,7 @@ a *signpost* a sparse index entry, a *seat* a permit, a *flight* an in-flight st
 
 - [The first working version](first-working.md): the baseline's figures.
 - [Earlier figures](earlier-figures.md): each release beside the one before.
+- [Version 7 beside its aims](version-7-beside-its-aims.md): each aim, met or missed, beside version 6.
 - [A step's cost](step-cost.md): outside the store.
 - [Applying](applying.md): what a replica does with a batch.
 - [Memory waits](memory-waits.md): a flat profile at peak.

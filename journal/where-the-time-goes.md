@@ -89,7 +89,7 @@ One caller's wait was not worked on.
 
 ## Three servers, with longer holds
 
-Short holds leave sealing out, so [the main figures](../docs/reference/performance.md#main-figures) were taken again with holds of 15 to 40 s: commit d327057a beside version 6, three runs each in turn, alone on 32 cores.
+Short holds leave sealing out, so the main figures were taken again with holds of 15 to 40 s: commit d327057a beside version 6, three runs each in turn, alone on 32 cores.
 No request failed and no answer was wrong. Rates are the median run, and faults are pooled. Withheld cores are the machine's steal time over each command.
 
 | | Version 7 | Version 6 | The aim | Cores withheld: version 7; version 6 |
@@ -110,6 +110,24 @@ No request failed and no answer was wrong. Rates are the median run, and faults 
 - The kill of 301 ms was in the run with 1.26 cores withheld. The worst of the other twelve took 114 ms.
 - In version 7's third run of freezes, a request waited 368 ms at a time that is charged to no fault.
 - Kills left 5, 5 and 0 commitments in doubt that had never started, and 8, 7 and 5 on version 6. Freezes left none.
+
+[Later runs](version-7-beside-its-aims.md) have replaced these in the manual.
+
+### Each run
+
+Version 7 at commit d327057a and version 6, in three runs each in turn. The first four rows are of `tessel bench --local --server-cores 4 --warmup 3s --seed 8123 --concurrency 16384`,
+and give thousands a second, the p99 in ms, and the servers' CPU for each in µs. The last three are of [`bench/failover`](../docs/reference/performance.md#time-away) with `--every 5s` and that seed, and give the median fault, nine in ten and the worst of all three runs, in ms.
+
+| | Flags | Version 7 | Version 6 |
+| --- | --- | --- | --- |
+| Steps | `--duration 15s` | 421, 376, 334; 115, 131, 163; 23, 27, 31 | 365, 290, 310; 340, 494, 590; 26, 33, 27 |
+| Commitments | `--duration 40s --action process` | 170, 156, 158; 387, 438, 457; 64, 69, 69 | 70, 81, 66; 803, 766, 946; 140, 127, 146 |
+| With keys | `--duration 25s --action process --keys` | 93, 72, 87; 602, 709, 602; 119, 154, 127 | 54, 46, 49; 999, 1,049, 1,130; 183, 224, 203 |
+| By HTTP, with keys | `--duration 15s --action http --keys` | 63, 60, 44; 664, 762, 1,393; 180, 189, 246 | 38, 31, 37; 1,393, 2,032, 1,688; 266, 328, 278 |
+| One caller's median wait, ms | `--duration 3s --concurrency 1` | 0.86, 0.88, 1.29 | 1.01, 1.15, 1.01 |
+| Time away over 30 freezes | `--faults 10` | 63, 97, 151 | 109, 259, 343 |
+| Over 18 kills | `--fault kill --faults 6` | 72, 114, 301 | 91, 153, 269 |
+| Until the next action, after those kills | The same | 67, 121, 260 | 236, 429, 490 |
 
 ### The fleet
 
