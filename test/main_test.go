@@ -72,6 +72,8 @@ func startSite(t testing.TB) *site {
 
 // startSiteWith starts one with no crane.
 func startSiteWith(t testing.TB, targets map[string]config.Target) *site {
+	// The first call decides when all of a test's folders are deleted, which must be after the servers have stopped.
+	t.TempDir()
 	s := &site{t: t}
 	var err error
 	s.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{Targets: targets, TLS: *withTLS, Adjust: devcluster.WithoutBackup})
