@@ -2,7 +2,7 @@
 
 **Question.** Version 7 began with aims for time away, for the fleet's scenarios, and for cost and scale. Which does it meet, and how far is it from version 6?
 
-**Most are missed.** Version 7 meets those for kills, for nine freezes in ten, for the drain and the long journal, and for a starved site. It keeps 1.8 times version 6's commitments, where the aim was 2.4.
+**Most are missed.** Version 7 meets those for kills, for nine freezes in ten, for the storm's sync in one run, for the drain and the long journal, and for a starved site. It keeps 1.8 times version 6's commitments, where the aim was 2.4.
 It is worse than version 6 in needless failovers and in memory.
 
 ## The runs
@@ -40,14 +40,18 @@ The machines of those last five rows stalled all the time. Version 6's run of th
 
 | | Version 7 | Version 6 | The aim | |
 | --- | --- | --- | --- | --- |
-| The storm's sync, [once](where-the-time-goes.md#the-fleet) at d327057a, s | 51 | 100, on another machine | 45 | **Missed** |
-| Its bystanders' p99, ms | 76 | 255, likewise | 50 | **Missed** |
+| The storm's sync, in one run of each, s | 40.9 | 98.4 | 45 | Met in this run. [One at d327057a](where-the-time-goes.md#the-fleet) took 51. |
+| Its bystanders' p99, ms | 50.6 | 134 | 50 | **Missed**. That other run had 76. |
 | Bystanders' p99 in the drain; in the long journal, [once each](where-the-time-goes.md#the-fleet) at d327057a, ms | 41; 41 | 346; 135, on a slower machine | 100 | Met |
 | The peak's p99, once at d327057a, ms | 20 | 42, on another machine | 18 | **Missed** |
 | Its servers' CPU an event, µs | 292 | 317, likewise | 220 | **Missed** |
 | The p99 of one of those sites, with cores to spare, ms | Not measured | 13, on another day | 10 | Unknown |
 | A terminal [apart](a-terminal-apart.md#the-storm-and-the-drain), at about 50f81884: bystanders' p99 over the calm p99, in its storm; its drain | 1.9; 0.7 | Not measured | 2 | Not shown: stalls raised the calm p99 to 61 and 124 ms. |
 | That terminal with ten times its events and subjects | Every promise held, and all synced in 250 s. | Not measured | Every promise, and five minutes | Met, but **missed** with ten times the calls to offline tractors too |
+
+The two storms ran one after the other on a second such machine, and every promise held in both. There was no time for three runs of each. The host withheld 0.1 cores from version 7, and none from version 6.
+The six sites' worst 5 s had a p99 of 106, 79, 43, 41, 40 and 42 ms, against 357, 109, 125, 160, 154 and 249. An event took 218 µs of the servers' CPU, against 223.
+The generator was late by 13 and 20 ms at its p99, which the waits include. Callers of offline tractors were answered within 669 ms, against 284, where the limit is 1 s.
 
 ## Cost and scale
 
