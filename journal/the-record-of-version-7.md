@@ -110,6 +110,20 @@ Each new rule noticed a fault that was forged for it. The 22 runs that did not p
 | 3 | The rig misread a beginning's encoding, and expected a retired subject's labels to outlast its entries. |
 | 1 | In a calm upgrade, a server was suspected 40 ms after its `SIGTERM`, and 7 calls fell in doubt. Six servers shared two cores at a load of 90, and their logs have 28 suspicions. Two of those came with a `SIGTERM`, which is more than chance: a stop's burst of work may silence a starved server. Two later calm upgrades passed. |
 
+## The last record
+
+It was made after the last change to the product, at e54c8a6f: 22 runs, with 253,534 requests, 102,763 commitments, 31,377 questions, 3,496 stops and 641 faults. Nothing was lost or repeated.
+19 passed. The checker was not changed for the other three, which had these four cases:
+
+| Case | Why |
+| --- | --- |
+| A dated request was refused as `needs_date`, where `superseded` was due. | Its date was the very millisecond of an abandonment. Go clients of version 6 give that date unmarked, so it counts as none. Both answers say that it may have run, but the advice to add a date is wrong. It was left. |
+| A request that was first sent after an abandonment was `superseded`. | Its tractor had not heard of the abandonment, and its step was rejected. `mayHaveLost` dates such a request before the loss on purpose. |
+| A tractor answered `needs_date` to the undated retry of a saved request. | The site had saved it during a takeover, so the tractor did not know the id. A lookup gave its receipt. |
+| A parked message was left at the end. | Its handler failed 18 times in about a second, so its next try was ten minutes off. By the rig's code, its operator retries a subject once for each item that is parked there. |
+
+The first was confirmed by the servers' logs, and the others by reading. The scripts of all 235 earlier finds were right on that commit, each at its first run.
+
 ## Not tried
 
 Unflushed writes that a power cut loses, which only the seeded days have; wrong clocks; clones; revocations and lesser roles; TypeScript; `message discard`; named key homes; and loads high enough to pack proposals.
